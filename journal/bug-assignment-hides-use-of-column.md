@@ -11,3 +11,7 @@
 **Cost.** A few more jobs are refused for a column that they really expand.
 
 **Test.** `VariableUseTest`.
+
+**What failed.** The first version refused scripts that assign the name themselves, as a tester (a model) found: after a quoted `IFS`,
+`time`, `builtin` or `function NAME`, around a `case` in a subshell, in concatenated quotes, after a here-document whose delimiter has
+a `-`, and in awk's `for (`. These are now recognized. Test: `RecognizesAssignmentInCompoundCommands`.

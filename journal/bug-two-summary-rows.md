@@ -10,3 +10,6 @@ samples by themselves. A label that several rows have is still a value.
 **Cost.** A last sample named `median` has to move up.
 
 **Test.** `tests/unit/job/sample_sheet_test.cc`.
+
+**What failed.** The first version also refused a parameter sheet of `mean`, `median` and `max`, in every order, as a tester (a model)
+found. If all rows are labels, only a last row with the only summary label is refused. Test: `AcceptsSheetWhoseRowsAreAllStatistics`.

@@ -130,13 +130,18 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
                 quote_text(*label));
     }
   }
-  for (size_t count = rows.size(); count > 1; --count) {
+  const auto is_labelled = [&](const SheetRow& row) {
+    const auto label = find_label(row);
+    return label != row.cells.end() && (is_summary_label(*label) || is_statistic_label(*label)) &&
+           std::all_of(label + 1, row.cells.end(), has_only_number_characters);
+  };
+  if (std::ranges::all_of(rows, is_labelled) && !rows.empty()) {
+    // The labels are the values of a parameter, unless the last row has the only summary label.
+    if (label_counts.size() != 1 || !is_summary_label(*find_label(rows.back()))) return;
+  }
+  for (size_t count = rows.size(); count > 1 && is_labelled(rows[count - 1]); --count) {
     const SheetRow& row = rows[count - 1];
     const auto label = find_label(row);
-    if (label == row.cells.end() || !(is_summary_label(*label) || is_statistic_label(*label)) ||
-        !std::all_of(label + 1, row.cells.end(), has_only_number_characters)) {
-      return;
-    }
     if (label_counts[*label] == 1) {
       reject_at(format_location(path, row.line),
                 "the row starts with {} and no sample follows, so it may be a summary; delete it, or move it up if it "

@@ -19,12 +19,33 @@ bool starts_program(std::string_view word) {
   return name_end == word.end() || !is_in(*name_end, "=<>");
 }
 
+bool starts_with_word(std::string_view text, std::string_view word) {
+  return text.starts_with(word) && (text.size() == word.size() || is_in(text[word.size()], "\0\n\t ;&|)<>`"sv));
+}
+
+// Ignores the blanks at the end of `text`.
+bool ends_with_word(std::string_view text, std::string_view word) {
+  text = text.substr(0, text.find_last_not_of(" \t") + 1);
+  return text.ends_with(word) &&
+         (text.size() == word.size() || !is_word_character(text[text.size() - word.size() - 1]));
+}
+
+bool is_command_start(std::string_view before) {
+  const size_t last = before.find_last_not_of(" \t");
+  return last == before.npos || is_in(before[last], "\0\n;&|(){'`"sv) || ends_with_word(before, "do") ||
+         ends_with_word(before, "then") || ends_with_word(before, "else");
+}
+
 }  // namespace
 
 void ShellScopes::advance_to(size_t position) {
   while (position_ < position) {
     scan_character();
     for (; scopes_.size() > 1 && position_ >= scopes_.back().end; scopes_.pop_back()) {
+      if (const Scope& scope = scopes_.back(); scope.is_single_quoted) {
+        scopes_[scopes_.size() - 2].is_assigned_in_word =
+            scope.is_assigned || scope.command_assignment == AssignmentKind::kLeading;
+      }
       if (position_ == scopes_.back().end && text_.substr(position_).starts_with('\'')) ++position_;
     }
   }
@@ -57,6 +78,13 @@ void ShellScopes::end_command() {
   scope.is_assigned |= std::exchange(scope.command_assignment, AssignmentKind::kNone) == AssignmentKind::kLeading;
 }
 
+// `word` is the text from the present character on.
+void ShellScopes::track_case_commands(std::string_view before, std::string_view word) {
+  int& depth = scopes_.back().case_depth;
+  if (starts_with_word(word, "case") && is_command_start(before)) ++depth;
+  if (depth > 0 && starts_with_word(word, "esac") && is_command_start(before)) --depth;
+}
+
 void ShellScopes::open_scope(ScopeKind kind, size_t end, char closing_character, bool is_literal) {
   scopes_.push_back({.end = std::min(end, scopes_.back().end),
                      .closing_character = closing_character,
@@ -72,7 +100,7 @@ void ShellScopes::parse_document_delimiter(std::string_view rest) {
   Scope& scope = scopes_.back();
   scope.is_document_quoted = !rest.empty() && is_in(rest[0], "'\"\\");
   rest.remove_prefix(scope.is_document_quoted ? 1 : 0);
-  scope.document_delimiter = {rest.begin(), std::ranges::find_if_not(rest, is_word_character)};
+  scope.document_delimiter = rest.substr(0, rest.find_first_of("\0\n\t ;&|()<>'\"`"sv));
 }
 
 void ShellScopes::open_document() {
@@ -96,12 +124,15 @@ void ShellScopes::scan_character() {
   Scope& scope = scopes_.back();
   const std::string_view rest = text_.substr(position_, scope.end - position_);
   const bool is_script = scope.kind == ScopeKind::kScript;
+  const std::string_view before = text_.substr(0, position_ - 1);
+  if (is_script) track_case_commands(before, text_.substr(before.size()));
+  if (is_in(character, "\n\t ;&|")) scope.is_assigned_in_word = false;
   if (character == '\0') {
     scopes_.resize(1);
     scopes_[0] = {.end = text_.size(), .is_assigned = is_assigned(/*is_escaped=*/true)};
   } else if (scope.kind == ScopeKind::kComment) {
     return;
-  } else if (character == scope.closing_character) {
+  } else if (character == scope.closing_character && (character != ')' || scope.case_depth == 0)) {
     scopes_.pop_back();
   } else if (character == '\\') {
     if (!rest.empty() && rest[0] != '\0') ++position_;
@@ -110,14 +141,19 @@ void ShellScopes::scan_character() {
   } else if (character == '{' && previous == '$') {
     open_scope(ScopeKind::kExpression, scope.end, '}');
   } else if (character == '(' && (scope.kind != ScopeKind::kExpandedText || previous == '$')) {
-    const bool is_arithmetic = rest.starts_with('(') || (scope.kind == ScopeKind::kExpression && previous != '$');
+    // awk's `for (` corresponds to the shell's `for ((`.
+    const bool is_arithmetic = rest.starts_with('(') || ends_with_word(before, "for") ||
+                               (scope.kind == ScopeKind::kExpression && previous != '$');
     open_scope(is_arithmetic ? ScopeKind::kExpression : ScopeKind::kScript, scope.end, ')');
   } else if (character == '"' && scope.kind != ScopeKind::kExpandedText) {
     open_scope(ScopeKind::kExpandedText, scope.end, '"');
   } else if (!is_script) {
     return;
   } else if (character == '\'') {
+    const bool is_assigned_in_word = scope.is_assigned_in_word;
     open_scope(ScopeKind::kScript, text_.find_first_of("'\0"sv, position_), '\0', /*is_literal=*/true);
+    scopes_.back().is_single_quoted = true;
+    scopes_.back().is_assigned |= is_assigned_in_word;
   } else if (character == '#' && is_in(previous, "\0\n\t ;"sv)) {
     open_scope(ScopeKind::kComment, text_.find('\n', position_), '\0');
   } else if (character == '<' && previous == '<' && !scope.is_in_document &&

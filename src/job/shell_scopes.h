@@ -44,10 +44,14 @@ class ShellScopes {
     std::string_view document_delimiter;  // Of a here-document that starts after this line.
     bool is_document_quoted = false;
     bool is_in_document = false;
+    bool is_single_quoted = false;
+    bool is_assigned_in_word = false;  // By single-quoted text of the present word, whose later parts continue it.
+    int case_depth = 0;                // In a `case` command, a closing parenthesis ends a pattern.
   };
 
   void scan_character();
   void end_command();
+  void track_case_commands(std::string_view before, std::string_view word);
   void open_scope(ScopeKind kind, size_t end, char closing_character, bool is_literal = false);
   void parse_document_delimiter(std::string_view rest);
   void open_document();

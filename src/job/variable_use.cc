@@ -41,9 +41,24 @@ bool is_one_of(const std::string& word, std::initializer_list<std::string_view> 
   return std::ranges::find(words, word) != words.end();
 }
 
+// Removes the quoted values of IFS, whose blanks and separators do not end a word.
+std::string remove_field_separators(std::string_view text) {
+  std::string result(text);
+  for (const std::string_view start : {"IFS='"sv, "IFS=\""sv, "IFS=$'"sv}) {
+    for (size_t position = 0; (position = result.find(start, position)) != result.npos;) {
+      position += start.size() - 1;
+      if (const size_t end = result.find(start.back(), position + 1); end != result.npos)
+        result.erase(position, end + 1 - position);
+    }
+  }
+  return result;
+}
+
 // Returns kNone unless the word between `before` and `after` gets a value that does not depend on its inherited one.
 AssignmentKind classify_assignment(std::string_view before, std::string_view name, std::string_view after) {
-  before.remove_prefix(before.size() - std::min(before.size(), kMaxCommandPrefixBytes));
+  const std::string context =
+      remove_field_separators(before.substr(before.size() - std::min(before.size(), kMaxCommandPrefixBytes)));
+  before = context;
   std::string prefix(before.substr(before.find_last_of(kCommandSeparators) + 1));
   // The quoted text after `sh -c` starts a command.
   for (const std::string_view start : {"-c '"sv, "-c \""sv}) {
@@ -53,8 +68,10 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
   const bool is_arithmetic = before.substr(0, before.size() - prefix.size()).ends_with("((");
   if (is_arithmetic && after.starts_with(" = ")) after.remove_prefix(1);
   std::vector<std::string> words = absl::StrSplit(prefix, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+  if (words.size() >= 2 && words[0] == "function") words.erase(words.begin(), words.begin() + 2);
   std::erase_if(words, [](const std::string& word) {
-    return word.find('=') != word.npos || is_one_of(word, {"do", "then", "else", "if", "while", "until", "!", "{"});
+    return word.find('=') != word.npos || is_one_of(word, {"do", "then", "else", "if", "elif", "while", "until", "!",
+                                                           "{", "time", "builtin", "command"});
   });
 
   // An assigned value without quotes or parentheses ends at a blank.

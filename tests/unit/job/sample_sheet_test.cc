@@ -80,6 +80,12 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
   }
 }
 
+TEST(SampleSheetTest, AcceptsSheetWhoseRowsAreAllStatistics) {
+  for (const char* rows : {"mean,1\nmedian,2\nmax,3", "max,1\nmean,2\nmedian,3", "min,1\nmean,2\nmax,3"})
+    EXPECT_EQ(get_value(read_cells(std::string("method,value\n") + rows)).size(), 4) << rows;
+  EXPECT_FALSE(read_cells("sample,reads\nN,5\nTotal,5").ok());
+}
+
 TEST(SampleSheetTest, AcceptsTotalAsValue) {
   for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2", "a,1\nN,2"})
     EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;

@@ -41,5 +41,22 @@ TEST(VariableUseTest, AssignmentThatReachesExpansionIsNoUse) {
   EXPECT_EQ(find_variable_use("awk\0-v\0lane=1\0{ print $lane }\0"s, "lane"), VariableUse::kNone);
 }
 
+TEST(VariableUseTest, RecognizesAssignmentInCompoundCommands) {
+  for (const std::string script :
+       {"while IFS=' ' read -r lane x; do echo $lane; done", "while IFS=';' read -r lane; do echo $lane; done",
+        "IFS=\"|\" read -r lane; echo $lane", "IFS=$' \\t' read lane; echo $lane", "builtin read lane; echo $lane",
+        "time for lane in 1; do echo $lane; done", "function f { for lane in 1; do echo $lane; done; }",
+        "(for lane in 1; do case $lane in 1) echo $lane;; esac; done)", "sh -c 'lane=1; echo '\"$x\"' $lane'",
+        "cat <<END-OF-NOTE\ntext\nEND-OF-NOTE\nlane=1; echo $lane", "awk '{ for (lane=1; ; ) print $lane }'"}) {
+    EXPECT_EQ(find_use(script), VariableUse::kNone) << script;
+  }
+  for (const std::string script :
+       {"(lane=1; case x in x) true;; esac); echo $lane", "(lane=1; echo in case x); echo $lane",
+        "sh -c 'lane=1; echo '\"$lane\"", "sh -c 'lane=1'; sh -c 'echo $lane'", "IFS=' ' tool read lane; echo $lane",
+        "awk '{ for (lane=1; ; ) x }'; echo $lane", "cat <<A-B\nA\nlane=1\nA-B\necho $lane"}) {
+    EXPECT_EQ(find_use(script), VariableUse::kRequired) << script;
+  }
+}
+
 }  // namespace
 }  // namespace handoff
