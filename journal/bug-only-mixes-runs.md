@@ -15,3 +15,11 @@ result of the job costs a `stat`. The warning remains for concurrent jobs.
 
 **Test.** `test_only_does_not_mix_runs_of_a_random_ancestor`. It and its neighbors replace two tests of the warning. Five tests that
 used `--only` to outdate results now move those away during the command, and the seeded resume test adds the named arrays.
+
+**What failed.** A tester (a model) found these in the first version. `test_rerun_beside_other_results.py` covers them.
+
+- Any reader of a log made its producer count as varying, so `--only` was refused for results that do not descend from the log. The
+  scheduler's digest included the logs if the submitted graph read one, so it was not comparable between selections either. It now
+  covers only the declared outputs, and a log counts only for what descends from it. A digest of release 0.4.0 that includes logs
+  does not match: that job fails once, and the next names the arrays to add.
+- A changed variable took the protection from a result although the user had not chosen `--rerun-env`. Now only that choice does.

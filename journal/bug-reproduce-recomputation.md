@@ -13,3 +13,6 @@ Never using a result below a task that runs again would be simpler, but recomput
 **Cost.** A random ancestor runs twice. A repeated `reproduce` takes over no held job.
 
 **Test.** `tests/integration/test_reproduce_recomputation.py`.
+
+**What failed.** A tester (a model) found that any reader of a log made the first version recompute every result below the log's
+producer. Now only the descendants of the log are; see [bug-only-mixes-runs.md](bug-only-mixes-runs.md).

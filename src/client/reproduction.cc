@@ -26,16 +26,19 @@ absl::StatusOr<Contents> find_current_results(const JobGraph& graph, const std::
   return contents;
 }
 
-// Removes from `contents` what descends from a task that `is_target` needs and for which `may_vary` holds.
+// Removes from `contents` what descends from a task that `is_target` needs and for which `may_vary` holds, or
+// from a log of any task that it needs.
 void remove_varying_results(const JobGraph& graph, const std::vector<bool>& is_target,
                             absl::FunctionRef<bool(TaskIndex)> may_vary, Contents* contents) {
   for (size_t previous_count = 0; std::exchange(previous_count, contents->size()) != contents->size();) {
     const std::vector<bool> is_unneeded = find_unneeded_tasks(graph, is_target, *contents);
     std::vector<bool> may_change(graph.get_task_count());
     for (const TaskIndex task : graph.get_topological_order()) {
-      may_change[task] = (!is_unneeded[task] && may_vary(task)) ||
-                         std::ranges::any_of(graph.get_inputs(task),
-                                             [&](ObjectIndex input) { return may_change[graph.get_producer(input)]; });
+      may_change[task] =
+          (!is_unneeded[task] && may_vary(task)) || std::ranges::any_of(graph.get_inputs(task), [&](ObjectIndex input) {
+            const TaskIndex producer = graph.get_producer(input);
+            return may_change[producer] || (!is_unneeded[producer] && is_log(graph, input));
+          });
     }
     std::erase_if(*contents, [&](const auto& entry) { return may_change[graph.get_producer(entry.first)]; });
   }

@@ -15,9 +15,14 @@
 
 namespace handoff {
 
+bool is_log(const JobGraph& graph, ObjectIndex object) {
+  const TaskIndex producer = graph.get_producer(object);
+  return object - graph.get_first_output(producer) >= graph.get_declared_output_count(producer);
+}
+
 uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, ObjectIndex input, bool will_run) {
   const TaskIndex producer = graph.get_producer(input);
-  if (input - graph.get_first_output(producer) < graph.get_declared_output_count(producer)) return 0;
+  if (!is_log(graph, input)) return 0;
   if (will_run) return UINT64_MAX;
   const auto digest = manifest.digests.find(make_log_fingerprint(graph.get_fingerprint(producer)));
   return digest == manifest.digests.end() ? 0 : digest->second.revision;
@@ -25,7 +30,6 @@ uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, Objec
 
 std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manifest& manifest, TaskIndex task) {
   const TaskSettings& settings = graph.get_settings(task);
-  if (graph.has_consumed_log(task)) return 0;  // Logs usually contain times.
   if (settings.is_upload || settings.rerun == RerunMode::kEquivalent) return std::nullopt;
   const auto entry = manifest.digests.find(graph.get_fingerprint(task));
   if (entry == manifest.digests.end()) return 0;
@@ -248,7 +252,9 @@ bool ResumePlan::mark_changed_ancestors() {
   for (const TaskIndex task : graph_.get_topological_order()) {
     uint64_t& revision = revisions[task];
     if (const std::optional<DigestRecord> digest = find_digest(task)) {
-      const bool is_deterministic = find_required_digest(graph_, manifest_, task) != 0;
+      // Up to release 0.4.0, the digest included the logs if a task read one.
+      const bool is_deterministic =
+          !graph_.has_consumed_log(task) && find_required_digest(graph_, manifest_, task) != 0;
       revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {

@@ -34,12 +34,15 @@ struct ResumeOptions {
   bool inspects_all_results = false;  // Also those that no selected task descends from.
 };
 
+bool is_log(const JobGraph& graph, ObjectIndex object);
+
 // Returns the revision of the last change of `input` if it is a log, and 0 otherwise. A log is expected to change if
 // its task `will_run`, even with rerun=equivalent.
 uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, ObjectIndex input, bool will_run);
 
 // Returns the digest that a rerun of `task` must have to fit the results that descend from it, 0 if the task is not
-// known to be deterministic, and nothing if its outputs may differ without affecting those results.
+// known to be deterministic, and nothing if its outputs may differ without affecting those results. The digest
+// does not cover logs.
 std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manifest& manifest, TaskIndex task);
 
 // A result is current if the manifest has its producer's fingerprint and its bytes match the manifest, and a check

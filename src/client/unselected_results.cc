@@ -13,8 +13,11 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
                                         const std::filesystem::path& results_directory, const ResumeOptions& options,
                                         const std::vector<bool>& is_selected, const std::vector<bool>& is_skipped,
                                         std::vector<uint64_t>* expected_digests) {
+  // A changed variable outdates a result only if the user has chosen that.
+  VariableChoices choices = merge_choices(options.choices, manifest.choices);
+  choices.try_emplace("*", VariableChoice::kIgnore);
   const ResumeOptions inspection{.environment = options.environment,
-                                 .choices = options.choices,
+                                 .choices = std::move(choices),
                                  .reads_results = false,
                                  .inspects_all_results = true};
   const ResumePlan idle_plan(graph, manifest, results_directory, inspection, std::vector<bool>(graph.get_task_count()));
@@ -23,13 +26,22 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
                                                      [&](ObjectIndex object) { return idle_plan.is_intact(object); });
   };
   std::vector<bool> leads_to_result(graph.get_task_count());
+  // Logs usually contain times, so no rerun is expected to reproduce one.
+  const auto requires_same_log = [&](TaskIndex task) {
+    return std::ranges::any_of(graph.get_outputs(task), [&](ObjectIndex output) {
+      return is_log(graph, output) && std::ranges::any_of(graph.get_consumers(output), [&](TaskIndex consumer) {
+               return leads_to_result[consumer] || is_protected(consumer) ||
+                      (!is_skipped[consumer] && is_protected(task));
+             });
+    });
+  };
   std::vector<bool> may_change(graph.get_task_count());
   std::string varying_task_name;
   for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
     if (!leads_to_result[task] && !is_protected(task)) continue;
     for (const ObjectIndex input : graph.get_inputs(task)) leads_to_result[graph.get_producer(input)] = true;
-    const std::optional<uint64_t> digest =
-        is_skipped[task] ? std::nullopt : find_required_digest(graph, manifest, task);
+    if (is_skipped[task]) continue;
+    const std::optional<uint64_t> digest = requires_same_log(task) ? 0 : find_required_digest(graph, manifest, task);
     if (!digest) continue;
     (*expected_digests)[task] = *digest;
     may_change[task] = *digest == 0;

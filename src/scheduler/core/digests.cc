@@ -29,9 +29,7 @@ uint64_t hash_outputs(uint32_t first_index, uint32_t end_index, const Function& 
 
 template <typename Function>
 uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_content) {
-  const uint32_t count = job.graph->has_consumed_log(task) ? job.graph->get_outputs(task).size()
-                                                           : job.graph->get_declared_output_count(task);
-  return hash_outputs(0, count, get_content);
+  return hash_outputs(0, job.graph->get_declared_output_count(task), get_content);
 }
 
 // Returns 0 if `task` does not keep its logs.
