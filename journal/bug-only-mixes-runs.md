@@ -23,3 +23,8 @@ used `--only` to outdate results now move those away during the command, and the
   covers only the declared outputs, and a log counts only for what descends from it. A digest of release 0.4.0 that includes logs
   does not match: that job fails once, and the next names the arrays to add.
 - A changed variable took the protection from a result although the user had not chosen `--rerun-env`. Now only that choice does.
+- A rejected rerun raised the revision of the digest, so a job that delivered nothing outdated intact results. The unknown digest now
+  keeps the revision: the task is known to vary, and its descendants are outdated only once it has to run.
+
+**Still open.** Two jobs with `--only` that run at the same time can mix runs, because only delivered results are protected, and
+not the claims of running jobs. There was no time to try a fix. `tests/known_bugs/clients/concurrent_only_jobs_mix_runs.py` shows it.

@@ -16,3 +16,7 @@ Never using a result below a task that runs again would be simpler, but recomput
 
 **What failed.** A tester (a model) found that any reader of a log made the first version recompute every result below the log's
 producer. Now only the descendants of the log are; see [bug-only-mixes-runs.md](bug-only-mixes-runs.md).
+
+The tester also found that a repeated `reproduce` kept a download that was made from a result which had been replaced since: only
+fingerprints were compared. The download directory now has a hash of the supplied results in `.supplied`, and any difference discards
+all downloads. Test: `test_repeated_reproduce_discards_the_download_of_a_replaced_result`.

@@ -150,7 +150,7 @@ class Reproducer {
   // With `resume`, the same command continues after an interruption.
   CommandResult recompute_inputs() const {
     const bool is_repeated = has_entry(get_download_directory());
-    if (is_repeated) HANDOFF_RETURN_IF_ERROR(remove_outdated_inputs(reproduction_, get_download_directory()));
+    HANDOFF_RETURN_IF_ERROR(prepare_download_directory(reproduction_, get_download_directory()));
     print_notice(
         fmt::format("running {} tasks to recompute the inputs of {}", reproduction_.task_count, arguments_.task));
     sigset_t signal_mask;

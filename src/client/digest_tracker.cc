@@ -15,6 +15,12 @@ uint64_t DigestTracker::add_digests(absl::Span<const uint64_t> fingerprints, abs
   return change_count_;
 }
 
+void DigestTracker::invalidate_digests(absl::Span<const uint64_t> fingerprints) {
+  add_digests(fingerprints, std::vector<uint64_t>(fingerprints.size()));
+  const std::lock_guard lock(mutex_);
+  invalidated_fingerprints_.insert(fingerprints.begin(), fingerprints.end());
+}
+
 void DigestTracker::set_environment_line(const std::string& line) {
   const std::lock_guard lock(mutex_);
   if (!line.empty()) is_environment_queued_ |= std::exchange(environment_line_, line) != line;
@@ -40,6 +46,8 @@ std::string DigestTracker::apply_digests(const Manifest& manifest) {
       if (!is_change && written->second == digest) continue;
     } else if (!is_change && recorded != manifest.digests.end() && recorded->second.digest == digest) {
       if (is_for_checks_ || !recorded->second.is_only_checked) continue;
+      record.revision = recorded->second.revision;
+    } else if (!is_change && recorded != manifest.digests.end() && invalidated_fingerprints_.contains(fingerprint)) {
       record.revision = recorded->second.revision;
     }
     applied_revision_ = std::max(applied_revision_, record.revision);

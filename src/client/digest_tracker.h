@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/types/span.h>
 
 #include <mutex>
@@ -20,6 +21,9 @@ class DigestTracker {
 
   // Queues the parallel `fingerprints` and `digests`. Returns how often reruns have changed a digest so far.
   uint64_t add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests);
+  // Queues an unknown digest for each task that has failed to reproduce its recorded one. Nothing was made from the
+  // rejected outputs, so the results that descend from the recorded ones stay current until the task runs again.
+  void invalidate_digests(absl::Span<const uint64_t> fingerprints);
   // Queues a format_environment_line, unless it equals the previous one.
   void set_environment_line(const std::string& line);
 
@@ -40,6 +44,7 @@ class DigestTracker {
   const bool is_for_checks_;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, uint64_t> digests_;  // By fingerprint.
+  absl::flat_hash_set<uint64_t> invalidated_fingerprints_;
   std::vector<Entry> queued_entries_;
   std::string environment_line_;
   bool is_environment_queued_ = false;

@@ -6,9 +6,12 @@
 #include "client/resume_plan.h"
 #include "job/failure_keys.h"
 #include "job/resumed_graph.h"
+#include "protocol/result_hash.h"
 
 namespace handoff {
 namespace {
+
+constexpr char kSuppliedHashName[] = ".supplied";
 
 using Contents = std::map<ObjectIndex, ObjectContent>;
 
@@ -61,6 +64,16 @@ std::vector<uint64_t> list_expected_digests(const JobGraph& graph, const Manifes
   return digests;
 }
 
+// Returns a text that identifies the content of the results that `graph` is supplied with.
+std::string hash_supplied_results(const JobGraph& graph) {
+  uint64_t hash = 0;
+  for (const UploadRecord& upload : graph.get_uploads()) {
+    const TaskIndex producer = graph.get_producer(upload.object);
+    if (graph.get_settings(producer).is_skipped) hash += hash_result(graph.get_fingerprint(producer), upload.checksum);
+  }
+  return std::to_string(hash);
+}
+
 }  // namespace
 
 absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex task,
@@ -101,17 +114,20 @@ absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex
   return reproduction;
 }
 
-absl::Status remove_outdated_inputs(const Reproduction& reproduction, const std::filesystem::path& directory) {
+absl::Status prepare_download_directory(const Reproduction& reproduction, const std::filesystem::path& directory) {
   const JobGraph& graph = *reproduction.job.graph;
+  HANDOFF_RETURN_IF_ERROR(make_directories(directory));
+  const std::string supplied_hash = hash_supplied_results(graph);
+  const bool has_same_supply = read_file(directory / kSuppliedHashName).value_or("") == supplied_hash;
   HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(directory));
   HANDOFF_ASSIGN_OR_RETURN(
       const Contents contents,
       find_current_results(graph, std::vector<bool>(graph.get_task_count(), true), directory, manifest));
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
-    if (graph.is_result(object) && !contents.contains(object))
+    if (graph.is_result(object) && (!has_same_supply || !contents.contains(object)))
       HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / graph.get_object_name(object)));
   }
-  return absl::OkStatus();
+  return write_file(directory / kSuppliedHashName, supplied_hash);
 }
 
 }  // namespace handoff

@@ -22,7 +22,8 @@ absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex
                                                const std::filesystem::path& results_directory,
                                                const std::filesystem::path& download_directory);
 
-// Removes those results of `reproduction` from `directory` that an earlier version of the job has left there.
-absl::Status remove_outdated_inputs(const Reproduction& reproduction, const std::filesystem::path& directory);
+// Creates `directory`, and removes those results of `reproduction` from it that were made by an earlier version of the
+// job, or from other supplied results.
+absl::Status prepare_download_directory(const Reproduction& reproduction, const std::filesystem::path& directory);
 
 }  // namespace handoff

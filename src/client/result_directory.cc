@@ -193,7 +193,7 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
 
 absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fingerprints) {
   if (fingerprints.empty()) return absl::OkStatus();
-  digest_tracker_.add_digests(fingerprints, std::vector<uint64_t>(fingerprints.size()));
+  digest_tracker_.invalidate_digests(fingerprints);
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
   return claim_.is_held() ? append_records({}) : absl::OkStatus();
 }

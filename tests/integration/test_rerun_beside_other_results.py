@@ -1,7 +1,7 @@
 """`--only` and `reproduce` rerun an ancestor of results that they leave in place."""
 
 import pytest
-from harness import read_tree, run_handoff
+from harness import make_wait_command, read_tree, run_handoff
 
 LOG_JOB = """
 tasks.align = { outputs = "o", keep_logs = true, command = "echo reads > out/o; date +%s%N >&2" }
@@ -45,3 +45,35 @@ def test_only_protects_a_result_after_a_variable_has_changed(results, tmp_path, 
     assert "its outputs differ" in run_handoff(*command, "--only=test", exit_code=1).stderr
     assert list(read_tree(results)) == ["train/o"]
     run_handoff(*command, "--only=test", "--rerun-env=EDITOR")
+
+
+def test_rejected_rerun_leaves_intact_results_current(cluster, results):
+    job = cluster.write_job(SPLIT_JOB.replace('split = { outputs = "o",', 'split = { outputs = "o", results = "o",'))
+    command = ["run", job, "--results", results]
+    cluster.run(*command, "--only=split", "--only=train")
+    delivered = read_tree(results)
+    assert "its outputs differ" in cluster.run(*command, "--only=test", exit_code=1).stderr
+    cluster.run(*command, "--only=test", "--resume")
+    cluster.run(*command, "--resume")
+    assert read_tree(results) == delivered | {"test/o": delivered["split/o"]}
+
+
+def test_repeated_reproduce_discards_the_download_of_a_replaced_result(cluster, results, tmp_path):
+    download, outage = tmp_path / "debug/.recomputed/index/o", tmp_path / "outage"
+    fetch_command = f"if [ -e {outage} ]; then {make_wait_command(download)}; exit 1; fi; touch out/o"
+    job = cluster.write_job(f"""
+        tasks.sample = {{ outputs = "o", results = "o", command = "date +%s%N > out/o" }}
+        tasks.index = {{ inputs = "sample/o", outputs = "o", command = "cp in/sample/o out" }}
+        tasks.fetch = {{ inputs = "index/o", outputs = "o", retries = 0, command = '''{fetch_command}''' }}
+        tasks.call = {{ inputs = ["sample/o", "index/o", "fetch/o"], retries = 0, command = "false" }}
+    """)
+    reproduce_command = ["reproduce", job, "call", "--directory", tmp_path / "debug", "--results", results]
+    cluster.run("run", job, "--results", results, exit_code=1)
+    outage.touch()
+    cluster.run(*reproduce_command, exit_code=1)
+    outage.unlink()
+    (results / "sample/o").unlink()
+    cluster.run("run", job, "--results", results, "--resume", exit_code=1)
+    cluster.run(*reproduce_command)
+    inputs = read_tree(tmp_path / "debug/work/in")
+    assert inputs["index/o"] == inputs["sample/o"] == read_tree(results)["sample/o"]
