@@ -78,7 +78,8 @@ class BrokenPairTest : public SchedulerTest {
   void advance_relay() {
     if (!relay_fetch_ || relayed_bytes_ >= kSizeBytes) return;
     pb::WorkerMessage message;
-    if ((relayed_bytes_ += relay_bytes_per_second_) < kSizeBytes) {
+    relayed_bytes_ += relay_bytes_per_second_;
+    if (relayed_bytes_ < kSizeBytes) {
       *message.mutable_fetch_progress()->mutable_id() = relay_fetch_->id();
       message.mutable_fetch_progress()->set_fetch_id(relay_fetch_->fetch_id());
       message.mutable_fetch_progress()->set_received_bytes(relayed_bytes_);
