@@ -7,13 +7,16 @@ at a time. A task with `gpu = 4` and a higher priority was overtaken by hundreds
 later ones took each unit that became free.
 
 **Fix.** A job for which a worker has kept slots or units free goes first with tasks of that kind, until one is assigned. A task that
-waits for units keeps them from later candidates, unless one attempt of its job will free them all. Breaking every tie by the time of the last start was rejected, because many
+waits for units keeps them from later candidates, unless it must wait for an attempt of its job anyway, which will free them all.
+A task that is passed over for a reservation gets the next one. Breaking every tie by the time of the last start was rejected, because many
 small jobs would then all begin before any ends.
 
 **What failed.** A tester (a model) broke the first version twice. It only won ties, so the task still starved while its job ran
-anything else. And tasks with 3 of 4 GPUs kept the fourth idle.
+anything else. And tasks with 3 of 4 GPUs kept the fourth idle. Another tester (a model) broke the second: two wide jobs reserved in
+turns for ever, and a running attempt ended its job's claim to further GPUs.
 
 **Cost.** Units idle while they are collected, on every worker that could run the task.
 
 **Test.** `FairnessTest.WideTaskDoesNotStarveBehindOlderJobOnOnlyWorker`, `TaskWithSeveralGpusDoesNotStarve`,
-`WideTaskDoesNotStarveWhileItsJobRunsAnotherTask` and `SpareGpuRunsTaskOfLowerPriority`.
+`WideTaskDoesNotStarveWhileItsJobRunsAnotherTask`, `SpareGpuRunsTaskOfLowerPriority`,
+`HigherPriorityCollectsGpusBesideItsOwnAttempt` and `AlternatingWideJobsDoNotStarveSmallJob`.

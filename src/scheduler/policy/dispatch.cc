@@ -170,8 +170,11 @@ class Dispatcher {
         is_blocked_ |= candidate.queue != nullptr;
         continue;
       }
-      if (max_run_seconds && job.model.get_run_seconds(task) > *max_run_seconds) continue;
       const uint32_t slot_count = worker_.count_slots(demand);
+      if (max_run_seconds && job.model.get_run_seconds(task) > *max_run_seconds) {
+        if (max_run_seconds == 0 && worker_.used_slots + slot_count <= worker_.cpus) pass_over_task(candidate);
+        continue;
+      }
       // Until a class has shown its sizes, its reservations are large guesses and its homes may change.
       const bool may_queue = job.model.has_sample(task) && !demand.is_exclusive;
       if (worker_.used_slots + slot_count > (may_queue ? max_slots : worker_.cpus)) {
@@ -201,16 +204,26 @@ class Dispatcher {
   }
 
  private:
-  // Whether the end of one attempt of `job` on this worker frees all units of `demand`.
-  bool has_covering_attempt(const Job& job, const Demand& demand) const {
-    return std::ranges::any_of(worker_.attempts | std::views::keys, [&](Key key) {
-      if (get_job_id(key) != job.get_id()) return false;
+  // A task that could start, but leaves its slots or units to a wider one, goes next.
+  void pass_over_task(const Candidate& candidate) {
+    if (candidate.job->reservation == kNoReservation) mark_reserved(state_, *candidate.job, candidate.task);
+  }
+
+  // Whether `demand` must wait for an attempt of `job` on this worker in any case, and the end of one frees all its
+  // units.
+  bool awaits_own_attempt(const Job& job, const Demand& demand) const {
+    ResourceCounts own_counts;
+    bool is_covered = false;
+    for (const Key key : worker_.attempts | std::views::keys) {
+      if (get_job_id(key) != job.get_id()) continue;
       const std::span<const ResourceCount> held = job.get_demand(get_index(key)).resources;
-      return std::ranges::all_of(demand.resources, [&](const ResourceCount& resource) {
+      for (const auto& [name, count] : held) own_counts[name] += count;
+      is_covered |= std::ranges::all_of(demand.resources, [&](const ResourceCount& resource) {
         const auto entry = std::ranges::find(held, resource.name, &ResourceCount::name);
         return entry != held.end() && entry->count >= resource.count;
       });
-    });
+    }
+    return is_covered && !worker_.has_resources(demand, own_counts);
   }
 
   // Returns whether the units of `demand` are free. If it must collect them, later candidates must leave them to it.
@@ -221,8 +234,9 @@ class Dispatcher {
     if (first_waiting_ != nullptr && first_waiting_->job != candidate.job &&
         worker_.has_resources(demand, worker_.used_resources)) {
       mark_reserved(state_, *first_waiting_->job, first_waiting_->task);
+      pass_over_task(candidate);
     }
-    if (has_covering_attempt(candidate.job->job, demand)) return false;
+    if (awaits_own_attempt(candidate.job->job, demand)) return false;
     if (first_waiting_ == nullptr) {
       first_waiting_ = &candidate;
       claimed_counts_ = worker_.used_resources;

@@ -174,7 +174,7 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
   const WorkerIndex worker = job.job.get_row(task).worker;
   if (entry.stage == Stage::kAssigned && entry.home == worker) return;
-  if (entry.kind == job.reserved_kind) job.reserved_at = kNoReservation;
+  if (entry.kind == job.reserved_kind) job.reservation = kNoReservation;
   dequeue_task(state, job, task);
   entry.has_left_part |= std::exchange(entry.home, worker) != worker;
   count_open_task(state, job, task);
@@ -183,7 +183,7 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
 
 void mark_reserved(PolicyState& state, JobState& job, TaskIndex task) {
   job.reserved_kind = job.tasks[task].kind;
-  job.reserved_at = std::min(job.reserved_at, state.core.get_time());
+  if (job.reservation == kNoReservation) job.reservation = ++state.reservation_count;
   update_job_order(state, job);
 }
 

@@ -15,8 +15,8 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task);
 void defer_task(PolicyState& state, JobState& job, TaskIndex task, Stage stage);
 // For a task that the core lists as assigned.
 void mark_assigned(PolicyState& state, JobState& job, TaskIndex task);
-// For a task for which a worker keeps slots or units free. Until one of them is assigned, the job's tasks of its kind
-// go before all others of the same priority.
+// For a task for which a worker keeps slots or units free, or that it passes over for such a task. Until one of them is
+// assigned, the job's tasks of that kind go before the others of their priority, except those reserved earlier.
 void mark_reserved(PolicyState& state, JobState& job, TaskIndex task);
 // Call after a refresh of the job's model.
 // Returns whether the task was queued again.

@@ -84,10 +84,10 @@ struct Forecast {
   bool is_lower_bound = false;  // Some class of tasks has no sample, and counts as taking no time.
 };
 
-// Lower goes first: the negated priority, JobState::reserved_at, the assigned CPUs and the id. So a small job never
+// Lower goes first: the negated priority, JobState::reservation, the assigned CPUs and the id. So a small job never
 // waits behind a large one.
-using JobOrder = std::tuple<int64_t, TimeUs, uint64_t, JobId>;
-inline constexpr TimeUs kNoReservation = std::numeric_limits<TimeUs>::max();
+using JobOrder = std::tuple<int64_t, uint64_t, uint64_t, JobId>;
+inline constexpr uint64_t kNoReservation = UINT64_MAX;
 
 struct JobState {
   explicit JobState(const Job& job)
@@ -125,7 +125,7 @@ struct JobState {
   Forecast forecast;
   TimeUs next_forecast_at = 0;
   TimeUs started_at = 0;
-  TimeUs reserved_at = kNoReservation;  // Since then, slots or units are kept free for a task of `reserved_kind`.
+  uint64_t reservation = kNoReservation;  // Its position among the jobs that wait to start a task of `reserved_kind`.
   DemandKind reserved_kind = 0;
   TimeUs planned_at = 0;
   TimeUs improved_at = 0;          // The start of the last plan that saved more than noise.
@@ -144,7 +144,7 @@ struct JobState {
   bool may_follow(TaskIndex task, TaskIndex producer) const {
     return tasks[producer].has_left_part && tasks[task].part != kNone && tasks[producer].part == tasks[task].part;
   }
-  JobOrder get_order() const { return {negated_priority, reserved_at, job.assigned_cpus, job.get_id()}; }
+  JobOrder get_order() const { return {negated_priority, reservation, job.assigned_cpus, job.get_id()}; }
 };
 
 // Added to the priority of a download whose consumer is not ready.
@@ -254,6 +254,7 @@ struct PolicyState {
   absl::btree_set<JobId> outdated_jobs;
   double open_cpu_seconds = 0;
   uint64_t queued_slots = 0;  // Of all workers.
+  uint64_t reservation_count = 0;
   bool has_new_shared_tasks = false;
   Key last_claimed_part = 0;  // The job and the index of the last claimed part with `has_next_part`.
 

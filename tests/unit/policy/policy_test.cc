@@ -457,6 +457,31 @@ TEST(FairnessTest, SpareGpuRunsTaskOfLowerPriority) {
   EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 1);
 }
 
+TEST(FairnessTest, HigherPriorityCollectsGpusBesideItsOwnAttempt) {
+  Scenario scenario = make_scenario(1, make_staggered_tasks(200, true));
+  scenario.workers[0].cpus = 8;
+  scenario.workers[0].resource_counts = {{"gpu", 4}};
+  TaskLines tasks = make_independent_tasks(2, 20'000);
+  for (TaskLine& task : tasks) std::tie(task.needs_gpu, task.gpu_count) = std::pair(true, 2);
+  scenario.jobs.push_back(compile_job(tasks, 5 * kSecond, 10));
+  EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 25);
+}
+
+TEST(FairnessTest, AlternatingWideJobsDoNotStarveSmallJob) {
+  for (const bool needs_gpu : {false, true}) {
+    SCOPED_TRACE(needs_gpu);
+    TaskLines tasks = make_independent_tasks(60, 500);
+    for (TaskLine& task : tasks)
+      std::tie(task.needs_gpu, task.gpu_count, task.cpus) = std::tuple(needs_gpu, 3, needs_gpu ? 1 : 3);
+    Scenario scenario = make_scenario(1, tasks);
+    scenario.workers[0].cpus = 4;
+    scenario.workers[0].resource_counts = {{"gpu", 4}};
+    scenario.jobs.push_back(compile_job(tasks));
+    scenario.jobs.push_back(compile_job({{.name = "small", .sleep_ms = 100, .needs_gpu = needs_gpu}}, 2 * kSecond));
+    EXPECT_LT(run_to_success(scenario).job_statuses.at(2).elapsed_seconds(), 3);
+  }
+}
+
 TEST(FairnessTest, JobsThatWaitForOneWorkerDoNotBlockLaterJob) {
   for (const TaskLine& task : {TaskLine{.name = "gpu", .sleep_ms = 10'000, .needs_gpu = true},
                                TaskLine{.name = "wide", .sleep_ms = 10'000, .cpus = 4}}) {
