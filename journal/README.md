@@ -125,11 +125,19 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 
 | Entry | Subject |
 |---|---|
+| [bug-abandoned-history-wins-restart](bug-abandoned-history-wins-restart.md) | The directory of a member that a recovery had abandoned won a restart of all three |
+| [bug-access-create-replaces-link](bug-access-create-replaces-link.md) | `access create` replaced a symbolic link |
 | [bug-all-files-input](bug-all-files-input.md) | `files/*` was sorted by name, and could match nothing |
+| [bug-assignment-hides-use-of-column](bug-assignment-hides-use-of-column.md) | Text that looked like an assignment hid the use of a column |
 | [bug-attach-ignores-changes](bug-attach-ignores-changes.md) | A resume that attached ignored changed variables and files |
 | [bug-attach-uses-outdated-claim](bug-attach-uses-outdated-claim.md) | An attach failed on moved or touched files, and on a truncated claim |
 | [bug-back-to-one-scheduler](bug-back-to-one-scheduler.md) | Going back to one scheduler, and to a group again, dropped acknowledged jobs |
+| [bug-blocked-access-file](bug-blocked-access-file.md) | A blocked access file stopped the healthy members |
+| [bug-blocked-rename](bug-blocked-rename.md) | A blocked rename stopped a worker's heartbeats |
+| [bug-bystanders-fail-with-worker-killer](bug-bystanders-fail-with-worker-killer.md) | Tasks failed together with a task that killed their worker |
+| [bug-cancel-waits-for-hashing](bug-cancel-waits-for-hashing.md) | A cancel waited for the hash of a large output |
 | [bug-case-insensitive-results](bug-case-insensitive-results.md) | One result replaced another on a case-insensitive file system |
+| [bug-catch-up-taken-for-hang](bug-catch-up-taken-for-hang.md) | A member took its own catch-up for a hang |
 | [bug-cell-is-also-files-source](bug-cell-is-also-files-source.md) | A replaced file went unnoticed if it was also a source of `[files]` |
 | [bug-check-of-other-bytes](bug-check-of-other-bytes.md) | A resume exited with 0 although its check had not seen the delivered bytes |
 | [bug-client-descriptors](bug-client-descriptors.md) | A client ran out of descriptors on 160 workers |
@@ -137,13 +145,18 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-clone-takes-identity](bug-clone-takes-identity.md) | A copy of a worker's directory replaced the original |
 | [bug-closed-terminal-ends-drain](bug-closed-terminal-ends-drain.md) | Closing a worker's terminal ended its drain |
 | [bug-cluster-start-with-fewer-workers](bug-cluster-start-with-fewer-workers.md) | `cluster start` with fewer workers failed unfinished jobs |
+| [bug-cluster-start-with-long-lease](bug-cluster-start-with-long-lease.md) | `cluster start` never succeeded after a restore with a lease of 100 s or more |
+| [bug-collect-in-restored-directory](bug-collect-in-restored-directory.md) | `collect` in a restored results directory delivered everything and exited with 1 |
 | [bug-collect-without-claim](bug-collect-without-claim.md) | `collect` never uploaded kept results without the claim of the submitter |
+| [bug-collector-cannot-reach-holder](bug-collector-cannot-reach-holder.md) | A job never ended if its collector could not reach a result's holder |
 | [bug-collector-ignores-write-errors](bug-collector-ignores-write-errors.md) | The collector confirmed results that were not written |
 | [bug-command-line-changes-values](bug-command-line-changes-values.md) | The command line changed or consumed arguments |
 | [bug-compaction-repeats-verification](bug-compaction-repeats-verification.md) | Memory compaction made a worker verify a reference again |
 | [bug-conflicting-column-is-unset](bug-conflicting-column-is-unset.md) | A column with several values was silently unset |
+| [bug-container-hides-writers](bug-container-hides-writers.md) | A container hid a failed writer, or ended before it |
 | [bug-copied-results-directory](bug-copied-results-directory.md) | A copy of a results directory took the job's results |
 | [bug-copies-on-one-machine](bug-copies-on-one-machine.md) | Both copies of an input file ended on one machine |
+| [bug-copy-replaces-original-after-partition](bug-copy-replaces-original-after-partition.md) | After a partition of the scheduler, a copy of a worker's directory replaced the original |
 | [bug-damaged-follower-destroys-group](bug-damaged-follower-destroys-group.md) | One damaged follower made all three members delete a graph |
 | [bug-damaged-graph-on-longest-journal](bug-damaged-graph-on-longest-journal.md) | One damaged graph on the member with the longest journal stopped the group |
 | [bug-damaged-handshake-ends-client](bug-damaged-handshake-ends-client.md) | One damaged handshake ended a collector |
@@ -152,7 +165,9 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-dashboard-token-to-other-ports](bug-dashboard-token-to-other-ports.md) | The dashboard's page sent its token to ports that another user may own |
 | [bug-deposed-leader-serves-old-metrics](bug-deposed-leader-serves-old-metrics.md) | A deposed leader served old state on `/metrics` |
 | [bug-detached-collector-start](bug-detached-collector-start.md) | `submit` exited with 0 although its collector had not started |
+| [bug-dev-stderr-truncates-logs](bug-dev-stderr-truncates-logs.md) | `> /dev/stderr` erased the logs that `keep_logs` delivers |
 | [bug-directories-and-env-paths](bug-directories-and-env-paths.md) | Directories and paths in `env` were not compared |
+| [bug-disk-calls-of-ended-streams](bug-disk-calls-of-ended-streams.md) | A slow or blocked disk call stopped transfers that did not depend on it |
 | [bug-disturbed-attempt-saved](bug-disturbed-attempt-saved.md) | A disturbance excused a failure, but never rejected a success |
 | [bug-dot-value-in-output-name](bug-dot-value-in-output-name.md) | `*` skipped an output whose name starts with a gathered dot value |
 | [bug-dotted-key-crash](bug-dotted-key-crash.md) | A dotted key with an escaped quote crashed `validate` |
@@ -160,16 +175,26 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-drain-past-kill-deadline](bug-drain-past-kill-deadline.md) | A drain past its `--kill-after` and a job waited for each other |
 | [bug-drain-reserves-unusable-space](bug-drain-reserves-unusable-space.md) | A drain reserved space for a task that could not use it |
 | [bug-drain-trusts-damaged-copy](bug-drain-trusts-damaged-copy.md) | A drain deleted the only intact copy |
+| [bug-drain-wait-approves-only-copy](bug-drain-wait-approves-only-copy.md) | `worker drain --wait` exited with 0 for a worker whose directory had the only copy |
 | [bug-drain-wait-misses-loss](bug-drain-wait-misses-loss.md) | `worker drain --wait` exited with 0 after a loss, or never returned |
 | [bug-empty-cell-moves-optional-file](bug-empty-cell-moves-optional-file.md) | One empty cell moved an optional file of every task |
+| [bug-event-pages-skip-rows](bug-event-pages-skip-rows.md) | `events --offset` skipped rows |
 | [bug-eviction-order](bug-eviction-order.md) | Evictions took a held job's last copy before a cache copy |
 | [bug-exhaustion-taken-as-fact](bug-exhaustion-taken-as-fact.md) | Exhaustion was taken as a fact about data |
 | [bug-exit-codes-filtered](bug-exit-codes-filtered.md) | Exit codes were filtered by guesses |
 | [bug-final-check-trusts-directory](bug-final-check-trusts-directory.md) | Exit code 0 with results that the scheduler had not delivered |
 | [bug-follower-with-damaged-graph](bug-follower-with-damaged-graph.md) | A member with a damaged graph was listed as a follower |
+| [bug-foreign-write-to-linked-input](bug-foreign-write-to-linked-input.md) | An attempt read another program's write to its linked input |
+| [bug-graph-stops-all-members](bug-graph-stops-all-members.md) | A graph that did not fit stopped all three members |
 | [bug-group-accepts-other-release](bug-group-accepts-other-release.md) | A group accepted a member of another release |
+| [bug-group-access-file-hides-scheduler](bug-group-access-file-hides-scheduler.md) | A running scheduler could not be reached with the access file of its future group |
+| [bug-growing-linked-input](bug-growing-linked-input.md) | Appending to a linked input passed the disk limit |
+| [bug-hard-link-uses-retry](bug-hard-link-uses-retry.md) | A tool's refusal of a hard link used a retry |
+| [bug-harmless-exit-codes](bug-harmless-exit-codes.md) | A killed helper, or `grep` without a match, failed its task |
 | [bug-header-letter-case](bug-header-letter-case.md) | A header edit from `ref` to `REF` outdated nothing |
+| [bug-healthy-holder-blamed](bug-healthy-holder-blamed.md) | A healthy holder was excluded for the fault of one peer |
 | [bug-hello-condemns-current-journal](bug-hello-condemns-current-journal.md) | One worker's `Hello` made the current state directory unusable for good |
+| [bug-helper-waits-for-shell](bug-helper-waits-for-shell.md) | `tail --pid $$ &` never ended |
 | [bug-hold-drops-saving-output](bug-hold-drops-saving-output.md) | A held job dropped the output of a task that was saving |
 | [bug-idle-timeout-deletes-last-copies](bug-idle-timeout-deletes-last-copies.md) | Idle workers left with the last copies of results |
 | [bug-idle-worker-without-scheduler](bug-idle-worker-without-scheduler.md) | An idle worker waited for the scheduler without a limit |
@@ -179,10 +204,19 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-input-list-has-encoded-values](bug-input-list-has-encoded-values.md) | `HANDOFF_INPUTS` had encoded or hashed values for `[files]` |
 | [bug-job-exceeds-exec-limits](bug-job-exceeds-exec-limits.md) | Jobs that the kernel cannot execute were accepted |
 | [bug-join-of-sheets](bug-join-of-sheets.md) | The join depended on the order of `tables`, and empty keys matched |
+| [bug-large-assignments-close-connection](bug-large-assignments-close-connection.md) | Large assignments made the scheduler close a worker's connection in a loop |
 | [bug-large-record-fails-over](bug-large-record-fails-over.md) | A record of over 256 MiB made a group fail over without end |
+| [bug-leader-without-contact](bug-leader-without-contact.md) | A leader that received no status kept leading |
 | [bug-library-logs-block](bug-library-logs-block.md) | libprotobuf's own log blocked the scheduler |
+| [bug-limits-without-privileges](bug-limits-without-privileges.md) | Two bugs that need privileges |
+| [bug-link-target-keeps-marker-file](bug-link-target-keeps-marker-file.md) | A link's target keeps its marker file (open) |
 | [bug-local-cluster-access-file](bug-local-cluster-access-file.md) | `cluster start` and `cluster stop` trusted the access file too far |
 | [bug-local-cluster-launcher](bug-local-cluster-launcher.md) | `run --local` hung without its launcher, and an early signal left its directory |
+| [bug-long-rerun-cancelled](bug-long-rerun-cancelled.md) | A long rerun was cancelled at the end of each exclusion |
+| [bug-member-hangs-at-exit](bug-member-hangs-at-exit.md) | A member hung instead of exiting after a fatal error |
+| [bug-member-journal-is-mounted](bug-member-journal-is-mounted.md) | A member whose `journal/` was a mount point or a symbolic link never rejoined |
+| [bug-memory-measured-wrongly](bug-memory-measured-wrongly.md) | `memory` killed a task for pages that it mapped twice, and missed another |
+| [bug-mirror-copies-unprotected](bug-mirror-copies-unprotected.md) | Mirror copies lacked the protection of the output that they replaced |
 | [bug-missing-journal-deletes-graphs](bug-missing-journal-deletes-graphs.md) | A start without the journal deleted the graphs, and any other file beside them |
 | [bug-misspelled-excluded-value](bug-misspelled-excluded-value.md) | `status!=faild` only warned |
 | [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
@@ -190,60 +224,104 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
 | [bug-one-copy-while-peer-is-away](bug-one-copy-while-peer-is-away.md) | An output had one copy while its peer was suspended or restarting (K4) |
 | [bug-only-dates-file-after-index](bug-only-dates-file-after-index.md) | A resume left an index older than its file |
+| [bug-only-mixes-runs](bug-only-mixes-runs.md) | `--only` left results of different runs of a random step |
+| [bug-outdated-journal-reuses-job-id](bug-outdated-journal-reuses-job-id.md) | An outdated journal reuses a job id that no worker has seen (open) |
 | [bug-outdated-member-supersedes-group](bug-outdated-member-supersedes-group.md) | A journal that a single scheduler had refused as outdated superseded two current ones |
 | [bug-output-placeholder-drops-inputs](bug-output-placeholder-drops-inputs.md) | A placeholder in an input dropped producers that have `where` |
+| [bug-outputs-without-hint-discarded](bug-outputs-without-hint-discarded.md) | Finished outputs without a hint are discarded on a nearly full disk |
 | [bug-overlapping-absences-block-stall](bug-overlapping-absences-block-stall.md) | Overlapping absences blocked a job that fits |
+| [bug-pause-cuts-device-read](bug-pause-cuts-device-read.md) | A pause cut short a read of `dd` |
+| [bug-pause-cuts-socket-write](bug-pause-cuts-socket-write.md) | A pause cut short a write to a socket or a terminal |
 | [bug-paused-drain-copies-without-end](bug-paused-drain-copies-without-end.md) | A paused drain copied one object without end |
+| [bug-pending-signal-hides-exit-code](bug-pending-signal-hides-exit-code.md) | Under load, the error of a killed writer was ignored |
 | [bug-placeholder-binding-reads-other-families](bug-placeholder-binding-reads-other-families.md) | `map[role={parent}]` read every family |
 | [bug-purged-directory-readable](bug-purged-directory-readable.md) | A purged `jobs/` was recreated readable by every user |
+| [bug-put-misses-writers](bug-put-misses-writers.md) | `handoff put` saved a file before its last write |
 | [bug-python-client-changes-values](bug-python-client-changes-values.md) | The Python client changed paths, and lost exit codes and job ids |
+| [bug-python-overrides-bytes](bug-python-overrides-bytes.md) | The Python client's `overrides` refused bytes |
 | [bug-quote-in-ignored-text](bug-quote-in-ignored-text.md) | A double quote in ignored text refused a sheet |
+| [bug-reconnect-shrinks-disk](bug-reconnect-shrinks-disk.md) | A reconnect made a temporarily full disk count as small for good |
 | [bug-redundancy-waived-for-job](bug-redundancy-waived-for-job.md) | After `disks_full`, a whole job kept one copy (K1) |
+| [bug-rejected-secret-is-retried](bug-rejected-secret-is-retried.md) | A worker kept retrying with a rejected secret |
 | [bug-replaced-journal-without-hard-links](bug-replaced-journal-without-hard-links.md) | A member could not catch up where hard links fail |
 | [bug-replaced-worker-is-awaited](bug-replaced-worker-is-awaited.md) | A job waited 10 minutes for a worker whose directory had been replaced |
+| [bug-reproduce-recomputation](bug-reproduce-recomputation.md) | `reproduce` mixed runs, dropped healthy inputs and left a held job |
 | [bug-reproduce-repeats](bug-reproduce-repeats.md) | A repeated `reproduce` installed an outdated input, or was refused |
 | [bug-rerun-env-misses-derived-results](bug-rerun-env-misses-derived-results.md) | `--rerun-env` kept results that were made from outputs of the old value |
+| [bug-resets-restart-transfers](bug-resets-restart-transfers.md) | Periodic connection resets prevented a client's transfers |
 | [bug-restart-discards-syncing-attempt](bug-restart-discards-syncing-attempt.md) | A scheduler restart discarded a finished attempt (K29) |
 | [bug-restart-forgets-decisions](bug-restart-forgets-decisions.md) | A scheduler restart forgot decisions that were only in memory |
 | [bug-restart-forgets-disk-need](bug-restart-forgets-disk-need.md) | A restart forgot the disk need of a task (K32) |
 | [bug-restored-directory-runs-job-twice](bug-restored-directory-runs-job-twice.md) | A resume in a restored results directory ran a live job again |
+| [bug-restored-scheduler-runs-job-twice](bug-restored-scheduler-runs-job-twice.md) | After a restore of the scheduler, a resume ran a live job a second time |
 | [bug-result-of-replaced-ancestor](bug-result-of-replaced-ancestor.md) | Results of two versions met after a concurrent job or a move, and current ones were recomputed |
 | [bug-results-in-uploaded-directory](bug-results-in-uploaded-directory.md) | A job whose `[files]` directory contained its results directory always failed |
 | [bug-resume-attaches-to-stopped-job](bug-resume-attaches-to-stopped-job.md) | A resume attached to a job that an incomplete submit had stopped, and failed |
 | [bug-resume-fails-in-outage](bug-resume-fails-in-outage.md) | A resume that had connected failed in a scheduler outage |
+| [bug-resume-ignores-search-path](bug-resume-ignores-search-path.md) | A resume kept results after `PATH` had selected another program |
 | [bug-resume-overwrites-other-files](bug-resume-overwrites-other-files.md) | `--resume` overwrote inputs, other results and directories of the user |
 | [bug-resume-refuses-collected-job](bug-resume-refuses-collected-job.md) | `--resume` refused the same running job after a killed `collect` |
 | [bug-resume-reruns-finished-job](bug-resume-reruns-finished-job.md) | An unchanged resume of a finished job ran tasks again |
 | [bug-resume-sees-change-that-is-none](bug-resume-sees-change-that-is-none.md) | A resume took harmless differences for changes |
+| [bug-retry-returns-to-failed-worker](bug-retry-returns-to-failed-worker.md) | Every retry ran on the worker on which the task had failed |
 | [bug-reused-generation-number](bug-reused-generation-number.md) | Two recoveries reached one generation number, and a history was deleted without a copy |
+| [bug-right-results-are-outdated](bug-right-results-are-outdated.md) | An unchanged resume replaced results that were right |
 | [bug-rollback-dates-file-after-index](bug-rollback-dates-file-after-index.md) | A rollback dated a file after its index |
+| [bug-rollback-input-deleted](bug-rollback-input-deleted.md) | An output with `rerun = "never"` was deleted while an open rerun could still need it |
 | [bug-sanitizer-file-exceeds-disk-hint](bug-sanitizer-file-exceeds-disk-hint.md) | A sanitizer's temporary file exceeded a task's disk hint |
 | [bug-saved-output-differs](bug-saved-output-differs.md) | The saved output was not what the task had left |
+| [bug-scan-counts-idle-sandboxes](bug-scan-counts-idle-sandboxes.md) | The disk scan counted idle sandboxes as orphans |
 | [bug-second-takeover-deletes-replica](bug-second-takeover-deletes-replica.md) | A worker that missed two takeovers deleted a needed replica |
 | [bug-sheet-header-is-guessed](bug-sheet-header-is-guessed.md) | The sheet reader took the best-scoring header and separator |
 | [bug-sheet-rows-shift-or-vanish](bug-sheet-rows-shift-or-vanish.md) | Rows of a sheet were shifted, swallowed or dropped |
 | [bug-short-absence](bug-short-absence.md) | A short absence of a worker was final |
+| [bug-sigkill-reported-as-out-of-memory](bug-sigkill-reported-as-out-of-memory.md) | Any SIGKILL was reported as out of memory after an unrelated kill |
+| [bug-silence-of-all-workers-not-shown](bug-silence-of-all-workers-not-shown.md) | The silence of all workers was not shown |
 | [bug-single-scheduler-on-empty-member](bug-single-scheduler-on-empty-member.md) | Step 2 of "To go back" started a new cluster on a member that had not caught up |
 | [bug-slurm-script-directory](bug-slurm-script-directory.md) | The Slurm script deleted files behind a mount, and left the data of crashed nodes |
+| [bug-slurm-script-options](bug-slurm-script-options.md) | The Slurm script refused worker options and queried another job |
 | [bug-snapshot-over-2-gib](bug-snapshot-over-2-gib.md) | A snapshot of over 2 GiB could not be restored |
 | [bug-space-failure-without-proof](bug-space-failure-without-proof.md) | Jobs that fit failed for space, or hung |
+| [bug-spinning-leader](bug-spinning-leader.md) | A leader whose scheduler thread spun was not replaced |
 | [bug-stale-reader-of-log](bug-stale-reader-of-log.md) | The reader of a log stayed current after its task ran again |
+| [bug-stale-worker-stops-moved-scheduler](bug-stale-worker-stops-moved-scheduler.md) | A worker that has joined an old copy stops the current scheduler once (open) |
+| [bug-stall-stops-too-much](bug-stall-stops-too-much.md) | A stall stopped more work than it had to |
+| [bug-stuck-cleanup-blocks-job](bug-stuck-cleanup-blocks-job.md) | A worker that stayed `connecting` blocked its jobs |
 | [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
+| [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delays a submit by 1.2 leases (open) |
 | [bug-survivor-lacks-records](bug-survivor-lacks-records.md) | Recovery from one survivor can lose the last records |
+| [bug-swarm-downloads-twice](bug-swarm-downloads-twice.md) | The members of a swarm downloaded an object twice after one of them died |
+| [bug-takeover-after-rerun-edit](bug-takeover-after-rerun-edit.md) | An edit of only `rerun` discarded the held job's finished tasks |
 | [bug-takeover-compares-only-manifest](bug-takeover-compares-only-manifest.md) | A takeover adopted outputs of another file |
 | [bug-takeover-dates-file-after-index](bug-takeover-dates-file-after-index.md) | A takeover dated a file after its index |
+| [bug-takeover-during-promotion](bug-takeover-during-promotion.md) | A takeover deleted a replica that was being promoted or verified |
+| [bug-takeover-of-mirroring-job](bug-takeover-of-mirroring-job.md) | A resume of a held job that mirrors deleted all of its outputs |
+| [bug-takeover-reruns-task-of-current-result](bug-takeover-reruns-task-of-current-result.md) | After a takeover, a task reruns for a result that is current (open) |
 | [bug-takeover-single-copy](bug-takeover-single-copy.md) | A takeover misjudged an output with one copy (K2) |
 | [bug-task-index-unset-in-scripts](bug-task-index-unset-in-scripts.md) | `HANDOFF_TASK_INDEX` was unset for some uploaded scripts |
+| [bug-task-surroundings](bug-task-surroundings.md) | Waiting and `handoff put` failed in unusual surroundings |
+| [bug-tasks-names-wrong-worker](bug-tasks-names-wrong-worker.md) | `tasks` named the worker of a cancelled rerun |
 | [bug-tasks-observe-the-pause](bug-tasks-observe-the-pause.md) | Tasks observed the pause of a scheduler outage |
+| [bug-test-fills-stale-free-space](bug-test-fills-stale-free-space.md) | A test could not fill its file system |
 | [bug-test-leaves-collector](bug-test-leaves-collector.md) | A test left a detached collector running |
 | [bug-test-port-taken-by-other-program](bug-test-port-taken-by-other-program.md) | Another program took a test's reserved port |
 | [bug-torn-tail-on-full-disk](bug-torn-tail-on-full-disk.md) | A torn write that had filled the disk kept the scheduler from starting |
+| [bug-two-summary-rows](bug-two-summary-rows.md) | Two summary rows became samples |
 | [bug-uncollected-result-blocks-stall](bug-uncollected-result-blocks-stall.md) | An uncollected result blocked a job that fits |
+| [bug-undeletable-sandbox](bug-undeletable-sandbox.md) | One undeletable sandbox blocked its worker |
+| [bug-unkillable-process](bug-unkillable-process.md) | An attempt never ended while a process could not be killed |
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
+| [bug-unrelated-absent-worker](bug-unrelated-absent-worker.md) | An unrelated absent worker let a resume adopt an output without a copy |
+| [bug-upgrade-after-stopping-workers](bug-upgrade-after-stopping-workers.md) | An upgrade failed a running job if the old workers stopped before the old scheduler |
 | [bug-upgrade-forgets-checks](bug-upgrade-forgets-checks.md) | After an upgrade, a resume reran every check, failed, and replaced right results |
 | [bug-upgrade-keeps-incomplete-results](bug-upgrade-keeps-incomplete-results.md) | Results that 0.3.0 made from a dropped or skipped file stay current |
 | [bug-upgrade-splits-attempt](bug-upgrade-splits-attempt.md) | Results of one attempt counted as two after an upgrade |
+| [bug-upload-repeats-to-unreachable-worker](bug-upload-repeats-to-unreachable-worker.md) | An upload went to an unreachable worker without end |
 | [bug-vptr-check-needs-descriptors](bug-vptr-check-needs-descriptors.md) | UBSan reported a valid object in a process without descriptors |
+| [bug-waiting-job-blocks-another](bug-waiting-job-blocks-another.md) | A job that waited for a worker blocked others without end |
+| [bug-waiting-jobs-block-later-job](bug-waiting-jobs-block-later-job.md) | Sixteen jobs that waited for a GPU blocked every later job |
+| [bug-wide-task-starves](bug-wide-task-starves.md) | Tasks with many CPUs or several GPUs starved behind other jobs |
 | [bug-worker-changes-user-files](bug-worker-changes-user-files.md) | The worker changed files that it had not created |
 | [bug-worker-kills-inherited-children](bug-worker-kills-inherited-children.md) | The worker killed the children that it had inherited |
 | [bug-worker-memory-charged-to-task](bug-worker-memory-charged-to-task.md) | A starting task was killed for the worker's own memory |
+| [bug-zeroed-journal-tail](bug-zeroed-journal-tail.md) | Damage that zeroed the end of the journal lost acknowledged jobs silently |
