@@ -6,4 +6,8 @@
 - **Cause:** `Hello` carried the usable space of that moment, which the scheduler takes as the size of the disk.
 - **Fix:** It carries the most that this process has measured, and a heartbeat reports the reduction before `Ready`.
 - **Test:** `ReconnectOnAFullFileSystemReportsTheSizeOfTheDiskAndThenItsReduction`.
-- **Cost:** None. A worker that starts on a full file system still counts as small until space is freed.
+- **Second fix:** A tester (a model) showed the same loss after a restart of the worker, because the peak was only in memory. The
+  `identity` file now stores it, and `--disk-limit` caps it. The total size of the file system would not do: where others fill most of
+  it for good, jobs would wait for space that never existed. Test: `RestartOnAFullFileSystemReportsTheSavedSizeOfTheDiskUpToItsLimit`.
+- **Cost:** After a permanent loss of space, a restart needs a lower `--disk-limit` to end the waits. A worker that starts on a full
+  file system with a new directory, or without `--disk-limit`, still counts as small.

@@ -37,6 +37,8 @@ std::string format_identity(const Identity& identity) {
   std::string text =
       fmt::format("worker_id={}\ncluster_id={}\njournal_position={}\nconfirmation_count={}\n", identity.worker_id,
                   identity.cluster_id, identity.journal_position, identity.confirmation_count);
+  if (identity.peak_usable_disk_bytes > 0)
+    text += fmt::format("peak_usable_disk_bytes={}\n", identity.peak_usable_disk_bytes);
   for (const auto& [job, token] : identity.job_tokens) text += fmt::format("{}{}={}\n", kJobKeyPrefix, job, token);
   return text;
 }
@@ -61,6 +63,7 @@ absl::StatusOr<Identity> read_identity(const fs::path& path) {
     return damage_error;
   }
   parse_field("confirmation_count", &identity.confirmation_count);  // Releases up to 0.4.0 lack it and the checksum.
+  parse_field("peak_usable_disk_bytes", &identity.peak_usable_disk_bytes);
   for (const auto& [key, value] : fields) {
     JobId job = 0;
     if (key.starts_with(kJobKeyPrefix) && absl::SimpleAtoi(key.substr(kJobKeyPrefix.size()), &job)) {

@@ -20,6 +20,7 @@ struct Identity {
   uint64_t journal_position = 0;
   std::map<JobId, std::string> job_tokens;  // Of the live jobs.
   uint64_t confirmation_count = 0;          // From the last Welcome.
+  uint64_t peak_usable_disk_bytes = 0;      // So that a restart on a full file system does not make the disk small.
 
   bool operator==(const Identity&) const = default;
 };

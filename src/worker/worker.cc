@@ -20,6 +20,7 @@ Worker::Worker(Config config, const DirectoryState& directory, TimeUs now_us)
       is_cluster_id_durable_(directory.identity.cluster_id != 0),
       started_at_us_(now_us),
       last_busy_us_(now_us) {
+  peak_usable_disk_bytes_ = std::min(identity_.peak_usable_disk_bytes, context_.config.disk_limit_bytes);
   for (JobId job : directory.jobs) use_job(job);
   for (const auto& [id, content] : directory.replicas) {
     use_job(id.job);
@@ -216,6 +217,7 @@ void Worker::dispatch_event(JobDirectoryRemoved event) {
 }
 
 void Worker::save_identity() {
+  if (session_state_ >= SessionState::kWelcomed) identity_.peak_usable_disk_bytes = peak_usable_disk_bytes_;
   const bool is_update_due = context_.now_us >= next_identity_save_us_ && identity_ != saved_identity_;
   if (is_saving_identity_ || (identity_.cluster_id == saved_identity_.cluster_id && !is_update_due)) return;
   is_saving_identity_ = true;

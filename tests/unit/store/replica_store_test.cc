@@ -192,13 +192,14 @@ TEST_F(StoreTest, OpeningDirectoryRemovesInterruptedIdentityFile) {
 }
 
 TEST_F(StoreTest, DirectoryKeepsIdentityUntilReset) {
-  const Identity identity{.worker_id = UINT64_MAX, .cluster_id = 2, .journal_position = 3};
+  const Identity identity{.worker_id = UINT64_MAX, .cluster_id = 2, .journal_position = 3, .peak_usable_disk_bytes = 4};
   get_value(open_worker_directory(directory_.get_path(), false));
   ASSERT_OK(save_identity(directory_.get_path(), identity));
   const std::string replica_path = get_replica_path(add_replica(1, "bytes"));
   const Identity restored = get_value(open_worker_directory(directory_.get_path(), false)).identity;
   EXPECT_EQ(restored.worker_id, identity.worker_id);
   EXPECT_EQ(restored.journal_position, identity.journal_position);
+  EXPECT_EQ(restored.peak_usable_disk_bytes, identity.peak_usable_disk_bytes);
   EXPECT_EQ(get_value(open_worker_directory(directory_.get_path(), true)).identity.cluster_id, 0);
   EXPECT_FALSE(fs::exists(replica_path));
 }

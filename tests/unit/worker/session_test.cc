@@ -41,6 +41,28 @@ TEST_F(SessionTest, ReconnectOnAFullFileSystemReportsTheSizeOfTheDiskAndThenItsR
   EXPECT_EQ(last_frame_.messages(0).heartbeat().disk_limit_bytes(), 300);
 }
 
+TEST_F(SessionTest, RestartOnAFullFileSystemReportsTheSavedSizeOfTheDiskUpToItsLimit) {
+  const auto restart_worker = [&](uint64_t free_bytes) {
+    worker_.emplace(config_, directory_, now_us_);
+    post_event(StatisticsUpdated{.file_system_free_bytes = free_bytes});
+    post_event(Connected{});
+    return last_frame_.messages(0).hello().disk_limit_bytes();
+  };
+  EXPECT_EQ(restart_worker(800), 800);
+  FrameReceived event;
+  event.frame.add_messages()->mutable_welcome()->set_cluster_id(7);
+  event.frame.mutable_messages(0)->mutable_welcome()->set_lease_us(kLeaseUs);
+  worker_->handle_event(now_us_, std::move(event));
+  for (const Effect& effect : worker_->take_effects(now_us_)) {
+    if (const auto* save = std::get_if<SaveIdentity>(&effect)) directory_.identity = save->identity;
+  }
+  EXPECT_EQ(restart_worker(300), 800);
+  send_welcome();
+  EXPECT_EQ(last_frame_.messages(0).heartbeat().disk_limit_bytes(), 300);
+  config_.disk_limit_bytes = 500;
+  EXPECT_EQ(restart_worker(300), 500);
+}
+
 TEST_F(SessionTest, SavesClusterIdBeforeFirstLease) {
   directory_.identity.cluster_id = 0;
   start_worker();
