@@ -28,15 +28,12 @@ EvictionCost get_optional_copy_cost(const State& state, const Job& job, ObjectIn
 
 std::optional<EvictionCost> get_required_copy_cost(const State& state, const Job& job, ObjectIndex object,
                                                    const WorkerEntry& worker) {
-  const bool can_release = can_release_copy(state, job, object);
-  if (!(can_release || (job.space_wait.yields_second_copies && has_original(job, object))) ||
-      is_replica_in_use(state, job, object, worker))
-    return std::nullopt;
+  if (!can_release_copy(state, job, object) || is_replica_in_use(state, job, object, worker)) return std::nullopt;
   if (count_safe_copies(state, job, object, worker.index) > 0) {
     if (job.can_recompute(object)) return EvictionCost::kMirrorCopy;
     return job.is_never_output(object) ? EvictionCost::kNeverOutputCopy : EvictionCost::kFileCopy;
   }
-  if (!can_release || job.objects[object].reference_count > 0 || state.may_have_unprocessed_loss() ||
+  if (job.objects[object].reference_count > 0 || state.may_have_unprocessed_loss() ||
       is_pinned_for_rollback(job, object) ||
       (!job.space_wait.risks_rollback_inputs && may_be_rollback_input(job, object))) {
     return std::nullopt;

@@ -15,8 +15,7 @@ enum class EvictionCost : uint8_t {
   kSpareCopy,
   kKeptLastCopy,  // Of an object that is kept for a takeover.
   kKeptIrreplaceableLastCopy,
-  // can_drop_replica refuses the following. Only a stall takes them, from a job with Job::is_short_of_space, and the
-  // first two also with SpaceWait::yields_second_copies.
+  // can_drop_replica refuses the following. Only a stall takes them, from a job with Job::is_short_of_space.
   kMirrorCopy,
   kFileCopy,  // The second copy of an input file.
   kNeverOutputCopy,

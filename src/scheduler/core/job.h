@@ -143,9 +143,7 @@ struct JobUploads {
 
 // What stalls have decided about a job since its last attempt started.
 struct SpaceWait {
-  TimeUs started_at = 0;               // Non-zero: then a search first found no space for it.
   bool risks_rollback_inputs = false;  // A stall may evict the last copies that an open rerun may come to need.
-  bool yields_second_copies = false;   // To a job that fits, while this one waits for a worker or a client.
 };
 
 struct Job {

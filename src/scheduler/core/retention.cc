@@ -207,10 +207,6 @@ bool can_release_copy(const State& state, const Job& job, ObjectIndex object) {
   return job.can_recompute(object) ? can_restore_object(job, object) : !job.is_never_output(object);
 }
 
-bool has_original(const Job& job, ObjectIndex object) {
-  return !job.booking.has_never_task || job.is_upload(job.graph->get_producer(object));
-}
-
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object) {
   if (is_replaced_by_rerun(job, object)) return false;
   const Object& entry = job.objects[object];

@@ -28,8 +28,6 @@ bool is_replica_in_use(const State& state, const Job& job, ObjectIndex object, c
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether a stall may evict a copy of `object` that can_drop_replica protects.
 bool can_release_copy(const State& state, const Job& job, ObjectIndex object);
-// Whether `object` is certain to depend only on input files, which the user has.
-bool has_original(const Job& job, ObjectIndex object);
 // Whether the object is referenced, or cannot be recomputed and a rerun may still read it. False for the output of a
 // stale task, which can_drop_replica releases: replacing its evicted replicas would never end.
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object);

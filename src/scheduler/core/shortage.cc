@@ -1,7 +1,6 @@
 #include "scheduler/core/shortage.h"
 
 #include "base/units.h"
-#include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
@@ -41,21 +40,15 @@ bool is_oversized(const State& state, const Job& job, TaskIndex task) {
              std::max<uint64_t>(job.graph->get_settings(task).disk_hint_bytes, state.admission.largest_disk_bytes / 2);
 }
 
-// Whether the job's first open task is oversized, and other jobs are unlikely to help it. With 99% of the largest disk
-// they cannot. For more, it waits that share of the absence timeout, unless the job's own collector can free space.
+// Whether the job's first open task is oversized and has 99% of the largest disk, so that no other job can help it.
 bool has_outgrown_disks(const State& state, const Job& job) {
   const TaskIndex task = get_front_task(job);
-  const TimeUs started_at = job.space_wait.started_at;
-  const TimeUs waited_us = started_at == 0 || !job.collectable_results.empty() ? 0 : state.now - started_at;
-  const double min_share = 0.99 - static_cast<double>(waited_us) /
-                                      static_cast<double>(std::max<TimeUs>(get_absence_timeout(state.options), 1));
-  const double min_bytes = min_share * static_cast<double>(sum_disks(state).largest_bytes);
   return is_oversized(state, job, task) && std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
            const WorkerEntry& worker = state.get_worker(index);
            const uint64_t present_bytes = count_input_bytes(job, task) - get_sandbox_input_bytes(job, task) -
                                           count_absent_bytes(job, task, worker);
            return state.is_usable(worker) && worker.can_fit(job.get_demand(task)) &&
-                  static_cast<double>(worker.get_free_bytes() + present_bytes) >= min_bytes;
+                  worker.get_free_bytes() + present_bytes >= sum_disks(state).largest_bytes / 100 * 99;
          });
 }
 
@@ -270,24 +263,16 @@ bool awaits_worker_or_client(const State& state, const Job& job) {
   return job.tasks[task].is_ready && !fits_any_worker(state, job, task);
 }
 
-// Has a job that waits for a worker or a client free what it can without the loss of any work.
+// Has a job that waits for a worker or a client mirror, if that frees space. It still survives the loss of one worker.
 bool yield_space(State& state, Job& job) {
   if (state.admission.copy_count == 1 || !job.booking.has_irreplaceable_output || !awaits_worker_or_client(state, job))
     return false;
   uint64_t single_copy_bytes = 0;
-  bool has_spare_copy = false;
   for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
     const Object& entry = job.objects[object];
     if (entry.reference_count > 0 && entry.present_count == 1) single_copy_bytes += job.get_size(object);
-    has_spare_copy =
-        has_spare_copy || (entry.present_count > 1 && job.needs_two_copies(object) && has_original(job, object));
   }
-  if (single_copy_bytes < count_bytes_held_for_reruns(job) && start_mirroring(state, job)) return true;
-  if (!has_spare_copy || std::exchange(job.space_wait.yields_second_copies, true)) return false;
-  add_job_event(state, job, "disks_full", kNone,
-                "the disks are full, so while this job waits, the second copies of its input files and of what derives "
-                "only from them yield to another job. They are restored when there is room");
-  return true;
+  return single_copy_bytes < count_bytes_held_for_reruns(job) && start_mirroring(state, job);
 }
 
 // Returns whether any job that holds space outside `waiting_jobs` has yielded some to a job that fits.
@@ -413,8 +398,7 @@ bool unblock_saving_tasks(State& state) {
 
 void describe_shortages(State& state) {
   state.stall.space_notes.clear();
-  for (Job* job : list_jobs_that_wait_for_space(state)) {
-    if (job->space_wait.started_at == 0) job->space_wait.started_at = state.now;
+  for (const Job* job : list_jobs_that_wait_for_space(state)) {
     const auto other_bytes = static_cast<uint64_t>(state.admission.held_bytes - job->booking.held_bytes);
     state.stall.space_notes[job->get_id()] =
         fmt::format("waiting for disk space{}{}: {}",

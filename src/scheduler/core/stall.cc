@@ -274,10 +274,7 @@ bool advance_candidates(State& state, const StallRules& rules) {
 
 bool has_last_resort(const State& state) {
   return std::ranges::any_of(state.live_jobs | std::views::values,
-                             [](const Job* job) {
-                               return job->is_short_of_space || job->may_undercut_hints ||
-                                      job->space_wait.yields_second_copies;
-                             }) ||
+                             [](const Job* job) { return job->is_short_of_space || job->may_undercut_hints; }) ||
          std::ranges::any_of(state.live_workers,
                              [&](WorkerIndex index) { return state.can_pause_drain(state.get_worker(index)); });
 }

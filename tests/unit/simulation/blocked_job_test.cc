@@ -1,5 +1,5 @@
-// A job that waits for a larger worker blocks another only with the last copies that it needs, and a task that outgrows
-// the disk does not wait for it without end.
+// A job that waits for a larger worker or a client mirrors for another job, but keeps two copies of what it cannot
+// recompute. A task does not fail for the space that such a job holds.
 #include <gmock/gmock.h>
 
 #include "job/job_file.h"
@@ -37,12 +37,36 @@ pb::JobStatus run_behind(const std::string& first_text, const std::string& secon
 constexpr const char* kFittingJob =
     R"({"name":"t","outputs":["o"],"disk":12000000,"command":["task","t","o:12000000"]})";
 
-TEST(BlockedJobTest, SecondCopyOfAnInputFileYieldsToAJobThatFits) {
+TEST(BlockedJobTest, SecondCopyOfAnInputFileDoesNotYield) {
   const pb::JobStatus status = run_behind(R"({"name":"job","files":{"f":"f"}}
 {"name":"wide","inputs":["files/f"],"cpus":8,"command":["task","wide"]})",
                                           kFittingJob, 2);
   EXPECT_EQ(status.state(), "finished");
-  EXPECT_LT(status.elapsed_seconds(), 60);
+  EXPECT_GT(status.elapsed_seconds(), 800);
+}
+
+TEST(BlockedJobTest, UncollectedJobSurvivesOneLossAfterMirroringForAnotherJob) {
+  for (const uint32_t lost_worker : {0, 1}) {
+    SCOPED_TRACE(lost_worker);
+    JobScenario first_job = make_job(R"({"name":"job","files":{"f":"f"}}
+{"name":"reduce","inputs":["files/f"],"outputs":["o"],"results":["o"],"disk":4000000,"command":["task","reduce","o:4000000"]})",
+                                     kSecond);
+    first_job.collector_delay_us = 600 * kSecond;
+    const JobScenario second_job =
+        make_job(R"({"name":"t","outputs":["o"],"results":["o"],"disk":17000000,"command":["task","t","o:17000000"]})",
+                 20 * kSecond);
+    std::vector<JobScenario> jobs = {first_job, second_job};
+    jobs[1].collector_delay_us = first_job.collector_delay_us;
+    const SimulationResult result = run_simulation(
+        {.workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
+         .jobs = std::move(jobs),
+         .faults =
+             {{.time = 300 * kSecond, .kind = FaultKind::kEmptyDisk, .worker = lost_worker, .duration_us = kSecond}},
+         .deadline = 3000 * kSecond});
+    EXPECT_EQ(result.violation, "");
+    ASSERT_EQ(result.job_statuses.size(), 2);
+    for (const pb::JobStatus& status : result.job_statuses) EXPECT_EQ(status.state(), "finished");
+  }
 }
 
 TEST(BlockedJobTest, WaitingJobMirrorsForAJobThatFits) {
@@ -64,17 +88,16 @@ TEST(BlockedJobTest, SecondCopyOfANeededNeverOutputDoesNotYield) {
   EXPECT_GT(status.elapsed_seconds(), 800);
 }
 
-TEST(BlockedJobTest, OversizedTaskWaitsInProportionToTheSpaceOfAnotherJob) {
-  for (const auto& [size_bytes, min_seconds, max_seconds] : {std::tuple(400'000, 0, 60), {7'600'000, 200, 300}}) {
+TEST(BlockedJobTest, TaskThatFitsAnEmptyDiskWaitsForTheSpaceOfAnotherJob) {
+  for (const int size_bytes : {400'000, 7'600'000}) {
     SCOPED_TRACE(size_bytes);
     const pb::JobStatus status =
         run_behind(fmt::format(R"({{"name":"make","outputs":["o"],"command":["task","make","o:{}"]}}
 {{"name":"wide","inputs":["make/o"],"cpus":8,"command":["task","wide"]}})",
                                size_bytes),
                    R"({"name":"large","outputs":["o"],"command":["task","large","o:18800000"]})", 1);
-    EXPECT_THAT(status.errors(), testing::ElementsAre(testing::HasSubstr("does not fit on a worker's disk")));
-    EXPECT_GE(status.elapsed_seconds(), min_seconds);
-    EXPECT_LT(status.elapsed_seconds(), max_seconds);
+    EXPECT_EQ(status.state(), "finished");
+    EXPECT_GT(status.elapsed_seconds(), 800);
   }
 }
 
