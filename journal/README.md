@@ -311,6 +311,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-undeletable-sandbox](bug-undeletable-sandbox.md) | One undeletable sandbox blocked its worker |
 | [bug-unkillable-process](bug-unkillable-process.md) | An attempt never ended while a process could not be killed |
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
+| [bug-unreachable-worker-prevents-stall](bug-unreachable-worker-prevents-stall.md) | An unreachable worker prevents the steps that free disk space (open) |
 | [bug-unrelated-absent-worker](bug-unrelated-absent-worker.md) | An unrelated absent worker let a resume adopt an output without a copy |
 | [bug-upgrade-after-stopping-workers](bug-upgrade-after-stopping-workers.md) | An upgrade failed a running job if the old workers stopped before the old scheduler |
 | [bug-upgrade-forgets-checks](bug-upgrade-forgets-checks.md) | After an upgrade, a resume reran every check, failed, and replaced right results |
