@@ -134,6 +134,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-back-to-one-scheduler](bug-back-to-one-scheduler.md) | Going back to one scheduler, and to a group again, dropped acknowledged jobs |
 | [bug-blocked-access-file](bug-blocked-access-file.md) | A blocked access file stopped the healthy members |
 | [bug-blocked-rename](bug-blocked-rename.md) | A blocked rename stopped a worker's heartbeats |
+| [bug-builds-slow-sanitizer-tests](bug-builds-slow-sanitizer-tests.md) | Builds in the background failed a test under ASan |
 | [bug-bystanders-fail-with-worker-killer](bug-bystanders-fail-with-worker-killer.md) | Tasks failed together with a task that killed their worker |
 | [bug-cancel-waits-for-hashing](bug-cancel-waits-for-hashing.md) | A cancel waited for the hash of a large output |
 | [bug-case-insensitive-results](bug-case-insensitive-results.md) | One result replaced another on a case-insensitive file system |
