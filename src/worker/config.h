@@ -13,6 +13,9 @@ namespace handoff::worker {
 
 using ResourceCounts = std::map<std::string, uint32_t>;  // By name, such as "gpu".
 
+// The default of --disk-limit for a file system that has `available_bytes` for the worker directory.
+inline uint64_t compute_default_disk_limit(uint64_t available_bytes) { return available_bytes / 10 * 9; }
+
 struct Config {
   std::string name;
   uint64_t incarnation = 0;  // Random, per process.
@@ -21,7 +24,9 @@ struct Config {
   uint64_t location_id = 0;  // Hello.location_id.
   uint32_t cpus = 1;
   uint64_t memory_bytes = 0;
-  uint64_t disk_limit_bytes = 0;  // For replicas, downloads and sandboxes.
+  uint64_t disk_limit_bytes = 0;        // For replicas, downloads and sandboxes.
+  uint64_t max_disk_limit_bytes = 0;    // Hello.max_disk_limit_bytes.
+  bool has_default_disk_limit = false;  // It rises with the free space of the file system.
   // A drain kills the attempts that still run after half of this time, and exits at its end even if it is incomplete.
   TimeUs drain_timeout_us = 60 * kSecond;
   TimeUs idle_timeout_us = 0;  // Drain after this long without an attempt. 0: never.

@@ -23,6 +23,8 @@ struct SchedulerOptions {
   TimeUs missing_input_timeout_us = 20 * kSecond;
   // A task fails after this many workers were lost while it ran on them.
   uint32_t max_worker_losses = 5;
+  // No further worker can join, as in a local run, so no job waits for more disk space.
+  bool has_fixed_workers = false;
   TimeUs digest_interval_us = 60 * kSecond;
   // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;

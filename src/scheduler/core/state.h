@@ -74,7 +74,8 @@ struct StallState {
 // See absences.h.
 struct Absence {
   TimeUs remaining_us = 0;
-  TimeUs inventory_at = 0;  // The worker has no object that was already missing before this time.
+  TimeUs inventory_at = 0;    // The worker has no object that was already missing before this time.
+  std::vector<Key> replicas;  // Sorted. Complete unless `inventory_at` is 0.
 };
 
 struct State {

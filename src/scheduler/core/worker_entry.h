@@ -168,7 +168,9 @@ struct WorkerEntry {
   ResourceCounts resources;
   uint64_t configured_capacity_bytes = 0;
   uint64_t capacity_bytes = 0;
-  bool has_small_disk = false;  // Below SchedulerOptions::min_shared_disk_bytes.
+  uint64_t max_capacity_bytes = 0;  // Hello.max_disk_limit_bytes.
+  TimeUs space_awaited_since = 0;   // Since then, a second copy has waited for its file system to have more free space.
+  bool has_small_disk = false;      // Below SchedulerOptions::min_shared_disk_bytes.
 
   SessionState session = SessionState::kLost;
   ConnectionId connection = 0;
