@@ -60,6 +60,9 @@ job=$SLURM_JOB_ID
 if [[ $(squeue --noheader --job "$job" --Format TimeLimit) != UNLIMITED* ]]; then
   end_time=$(SLURM_TIME_FORMAT=%s squeue --noheader --job "$job" --Format EndTime)
   add_default --time-limit "$((end_time - $(date +%s) - margin_seconds))s"
+else
+  # Without a time limit, an idle worker would exit during an outage of the scheduler, and its last copies be deleted.
+  add_default --time-limit "$((3650 * 86400))s"
 fi
 
 # scancel and preemption send SIGTERM to every process, and SIGKILL after KillWait seconds. The worker drains for the

@@ -66,6 +66,15 @@ def test_next_allocation_removes_only_the_directory_of_a_crashed_one(start_alloc
     assert (live_directory / "identity").exists()
 
 
+def test_worker_of_an_unlimited_allocation_has_a_time_limit(start_allocation, tmp_path):
+    """Only with one does an idle worker keep its replicas throughout an outage of the scheduler."""
+    _, start = start_allocation
+    (tmp_path / "squeue").write_text("#!/bin/sh\necho UNLIMITED\n")
+    allocation, _ = start()
+    worker_id = int(Path(f"/proc/{allocation.pid}/task/{allocation.pid}/children").read_text())
+    assert f"--time-limit\0{3650 * 86400}s\0" in Path(f"/proc/{worker_id}/cmdline").read_text()
+
+
 def test_worker_options_override_the_allocation(start_allocation):
     cluster, start = start_allocation
     start(worker_options=["--idle-timeout", "1h", "--cpus=3", "--memory", "1GiB", "--name", "node-7"])
