@@ -1,6 +1,7 @@
 #include "net/connector.h"
 
 #include "base/shortage.h"
+#include "net/async_resolver.h"
 
 namespace handoff {
 namespace {

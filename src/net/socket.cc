@@ -5,7 +5,6 @@
 #include <nss.h>
 
 #include <algorithm>
-#include <asio/post.hpp>
 #include <mutex>
 
 namespace handoff {
@@ -54,30 +53,6 @@ Endpoints resolve_address(asio::io_context& io_context, const Address& address) 
   const auto results =
       Resolver(io_context).resolve(address.host, std::to_string(address.port), Resolver::numeric_service, error);
   return make_endpoints(address.host, error, results);
-}
-
-void resolve_address_async(asio::io_context& io_context, const Address& address,
-                           std::function<void(Endpoints)> on_resolved) {
-  asio::error_code parse_error;
-  const Endpoint endpoint(asio::ip::make_address(address.host, parse_error), address.port);
-  if (!parse_error) {
-    asio::post(io_context, [endpoint, on_resolved = std::move(on_resolved)] { on_resolved(std::vector{endpoint}); });
-    return;
-  }
-  restrict_name_services();
-  const auto resolver = std::make_shared<Resolver>(io_context);
-  try {
-    resolver->async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
-                            [resolver, host = address.host, on_resolved](const asio::error_code& error,
-                                                                         const Resolver::results_type& results) {
-                              on_resolved(make_endpoints(host, error, results));
-                            });
-  } catch (const std::system_error& error) {
-    // The first lookup of an io_context starts a thread.
-    const absl::Status status =
-        make_errno_status(error.code().value(), "cannot start a thread to resolve " + address.host);
-    asio::post(io_context, [status, on_resolved = std::move(on_resolved)] { on_resolved(status); });
-  }
 }
 
 absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint) {

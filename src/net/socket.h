@@ -3,7 +3,6 @@
 
 #include <asio/ip/tcp.hpp>
 #include <asio/posix/stream_descriptor.hpp>
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -15,11 +14,8 @@ namespace handoff {
 using Endpoint = asio::ip::tcp::endpoint;
 using Endpoints = absl::StatusOr<std::vector<Endpoint>>;
 
-// Both list IPv4 endpoints first. The second resolves on Asio's resolver thread, unless the host is numeric, and
-// calls `on_resolved` from the io_context.
+// Blocks. Lists IPv4 endpoints first.
 Endpoints resolve_address(asio::io_context& io_context, const Address& address);
-void resolve_address_async(asio::io_context& io_context, const Address& address,
-                           std::function<void(Endpoints)> on_resolved);
 
 // These return non-blocking sockets. The connection is in progress until the socket is writable.
 absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint);
