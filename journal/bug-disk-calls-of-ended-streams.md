@@ -22,7 +22,7 @@
 **Rejected.** Fewer streams per collector would only move the threshold, as several collectors and peers add up.
 
 **Cost.** A reader waits for a slow disk for as long as that makes progress. An uncached file has fewer concurrent reads than
-before (4 instead of 14 with one network thread); the effect on throughput was not measured. Blocked threads are not replaced, so
-4 to 14 blocked files still stop a worker's uncached transfers, which its peers then see as an unreachable worker.
+before (4 instead of 14 with one network thread); the effect on throughput was not measured. For many blocked files, see
+[their own entry](bug-many-blocked-files.md).
 
 **Tests.** `tests/unit/transfer/disk_test.cc` and `disk_scheduler_test.cc`.

@@ -37,6 +37,7 @@ class ThreadedDataPort final : public DataPort {
     for (asio::io_context& io_context : state_.network_contexts) io_context.stop();
     state_.disk_context.stop();
     threads_.clear();
+    extra_threads_.clear();
     timers_.clear();
     listener_.reset();
     sessions_.clear();
@@ -56,6 +57,7 @@ class ThreadedDataPort final : public DataPort {
     const TimeUs interval_us = options.progress_interval_us;
     timers_.emplace_back(first_context, interval_us, [this] {
       state_.disk_scheduler.add_interval();
+      replace_blocked_threads();
       const std::lock_guard lock(state_.mutex);
       downloads_.report_progress();
       state_.swarms.expire_swarms(get_time_us());
@@ -74,9 +76,9 @@ class ThreadedDataPort final : public DataPort {
         close_surplus_sessions(sessions);
       });
     }
-    for (asio::io_context& io_context : state_.network_contexts) start_thread(io_context, "data-port");
+    for (asio::io_context& io_context : state_.network_contexts) threads_.push_back(start_thread(io_context, "data-port"));
     for (size_t count = 0; count < state_.disk_scheduler.get_limits().thread_count; ++count) {
-      start_thread(state_.disk_context, "data-disk");
+      threads_.push_back(start_thread(state_.disk_context, "data-disk"));
     }
     return absl::OkStatus();
   }
@@ -150,8 +152,8 @@ class ThreadedDataPort final : public DataPort {
  private:
   using Sessions = std::map<PortSession*, std::shared_ptr<PortSession>>;
 
-  void start_thread(asio::io_context& io_context, const char* name) {
-    threads_.emplace_back([&io_context, name] {
+  static std::jthread start_thread(asio::io_context& io_context, const char* name) {
+    return std::jthread([&io_context, name] {
       // sendfile has no MSG_NOSIGNAL, and the process's other signals are not this thread's to handle.
       sigset_t signals;
       sigfillset(&signals);
@@ -160,6 +162,17 @@ class ThreadedDataPort final : public DataPort {
       const auto work_guard = asio::make_work_guard(io_context);
       io_context.run();
     });
+  }
+
+  void replace_blocked_threads() {
+    while (state_.disk_scheduler.needs_extra_thread()) {
+      try {
+        extra_threads_.push_back(start_thread(state_.disk_context, "data-disk"));
+      } catch (const std::system_error&) {
+        return;  // The next interval tries again.
+      }
+      state_.disk_scheduler.add_extra_thread();
+    }
   }
 
   // Consecutive connections go to different threads, so those that one peer opens together run in parallel.
@@ -197,6 +210,7 @@ class ThreadedDataPort final : public DataPort {
   std::vector<Sessions> sessions_;  // By network thread.
   size_t session_budget_ = 0;       // Of each network thread.
   std::vector<std::jthread> threads_;
+  std::vector<std::jthread> extra_threads_;  // The first network thread adds them.
   std::atomic<uint64_t> runnable_us_ = 0;
 };
 

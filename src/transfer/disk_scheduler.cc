@@ -21,11 +21,25 @@ void DiskScheduler::add_interval() {
   now_us_ += limits_.interval_us;
 }
 
+bool DiskScheduler::needs_extra_thread() const {
+  const std::lock_guard lock(mutex_);
+  const size_t overdue_count =
+      std::ranges::count_if(running_calls_, [this](const RunningCall& call) { return is_overdue(call); });
+  // The queued calls may block too, and each round of those takes a timeout. So the count grows exponentially.
+  return extra_thread_count_ < std::min(2 * overdue_count, limits_.max_extra_thread_count);
+}
+
+void DiskScheduler::add_extra_thread() {
+  const std::lock_guard lock(mutex_);
+  ++extra_thread_count_;
+}
+
 bool DiskScheduler::is_overdue(const void* file) const {
   const std::lock_guard lock(mutex_);
   size_t overdue_count = 0;
   for (const RunningCall& call : running_calls_) {
-    if (is_overdue(call) && (call.file == file || ++overdue_count == limits_.thread_count)) return true;
+    if (is_overdue(call) && (call.file == file || ++overdue_count == limits_.thread_count + extra_thread_count_))
+      return true;
   }
   return false;
 }

@@ -23,6 +23,7 @@ class DiskScheduler {
  public:
   struct Limits {
     size_t thread_count = 0;
+    size_t max_extra_thread_count = 0;  // In place of blocked ones.
     size_t max_reads_per_file = 0;  // So that one file cannot block every thread.
     TimeUs timeout_us = 0;
     TimeUs interval_us = 0;
@@ -56,6 +57,10 @@ class DiskScheduler {
   // Call once per `interval_us`. A pause of this process therefore does not count against a call.
   void add_interval();
 
+  // Returns whether a further thread should run `disk_context`, because others are blocked.
+  bool needs_extra_thread() const;
+  void add_extra_thread();
+
   // Whether a call of `file` has run for `timeout_us`, or every thread has been blocked for that long.
   bool is_overdue(const void* file) const;
 
@@ -73,6 +78,7 @@ class DiskScheduler {
   const Limits limits_;
   mutable std::mutex mutex_;
   TimeUs now_us_ = 0;  // The sum of the intervals.
+  size_t extra_thread_count_ = 0;
   std::list<RunningCall> running_calls_;
   std::list<std::weak_ptr<const Read>> reads_;
   size_t deferred_count_ = 0;  // Of the reads for which no call of run_next_read is posted.

@@ -40,6 +40,7 @@ struct PortState {
   std::deque<asio::io_context> network_contexts;  // One thread runs each.
   DiskScheduler disk_scheduler{disk_context,
                                {.thread_count = 2 * options.network_thread_count + kSpareDiskThreadCount,
+                                .max_extra_thread_count = 256,
                                 .max_reads_per_file = 2 * options.network_thread_count + 2,
                                 .timeout_us = options.silence_timeout_us,
                                 .interval_us = options.progress_interval_us}};

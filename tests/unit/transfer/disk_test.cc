@@ -10,7 +10,7 @@
 namespace handoff {
 namespace {
 
-// While one exists, no page counts as cached, and reads and writes of one file wait for release().
+// While one exists, no page counts as cached, and reads and writes of one file, or of the files in one directory, wait for release().
 class BlockedFile {
  public:
   explicit BlockedFile(const std::filesystem::path& path) {
@@ -38,9 +38,10 @@ class BlockedFile {
     if (!is_cache_empty_) return;
     const std::filesystem::path path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
     std::unique_lock lock(mutex_);
-    if (path != path_) return;
+    const auto is_released = [&] { return path != path_ && path.parent_path() != path_; };
+    if (is_released()) return;
     ++blocked_call_count_;
-    is_released_.wait(lock, [&] { return path != path_; });
+    is_released_.wait(lock, is_released);
     --blocked_call_count_;
   }
 
@@ -173,6 +174,33 @@ TEST(DataPortDiskTest, ConcurrentReadsOfBlockedFileLeaveThreadsForOtherFiles) {
   ASSERT_EQ(receive_end(*connection).stream(), kOtherStream);
   BlockedFile::release();
   for (StreamId stream = 1; stream < kOtherStream; ++stream) EXPECT_OK(get_end_status(receive_end(*connection).end()));
+}
+
+TEST(DataPortDiskTest, ManyBlockedFilesLeaveThreadsForOtherFiles) {
+  DataPortOptions options = make_one_thread_options();
+  options.silence_timeout_us = 100 * kMillisecond;
+  TestPort source(options);
+  const TestObject healthy(1, 1000);
+  source.add_object(healthy);
+  const std::filesystem::path directory = source.get_path(healthy).parent_path() / "blocked";
+  std::filesystem::create_directory(directory);
+  const BlockedFile files(directory);
+  const std::unique_ptr<BlockingConnection> connection = connect_to_port(source);
+  for (StreamId stream = 1; stream <= 2 * kSpareDiskThreadCount; ++stream) {
+    const TestObject blocked(1 + stream, 1000);
+    source.add_object(blocked);
+    std::filesystem::rename(source.get_path(blocked), directory / std::to_string(stream));
+    source->add_replica(blocked.id, blocked.content, directory / std::to_string(stream));
+    send_data_message(*connection, stream, make_read_request(blocked, 0));
+    ASSERT_EQ(get_end_status(receive_end(*connection).end()).code(), absl::StatusCode::kUnavailable);
+  }
+  wait_until([] { return std::cmp_equal(BlockedFile::get_blocked_call_count(), 2 * kSpareDiskThreadCount); });
+  // On a busy machine, a healthy read may exceed the timeout too.
+  StreamId stream = 2 * kSpareDiskThreadCount;
+  wait_until([&] {
+    send_data_message(*connection, ++stream, make_read_request(healthy, 0));
+    return get_end_status(receive_end(*connection).end()).ok();
+  });
 }
 
 TEST(DataPortDiskTest, RelayWhoseWriteNeverReturnsIsUnreachable) {
