@@ -170,28 +170,51 @@ def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[
             yield Violation("disk_limit", f"{worker} had {size} bytes at {scan['time']}, over {scan['limit_bytes']}")
 
 
-def may_lack_peers(history: History, worker: str, start: float, end: float) -> bool:
-    """Returns whether fewer than two other workers may have been able to hold the copies of `worker`."""
-    peers = [peer for peer in history.scans if peer != worker and history.is_healthy(peer, start, end)]
+def list_usable_peers(history: History, worker: str, start: float, end: float) -> list[str]:
+    """Returns the other workers on which the scheduler could certainly rely from `start` to `end`."""
     # A partition between workers can make the scheduler suspend its healthy end.
     recent_faults = history.find_faults(start - SUSPENSION_LEASE_COUNT * history.lease, end)
     may_be_suspended = any(fault.kind == "partition" and fault.target != SCHEDULER for fault in recent_faults)
     # After its own silence, the scheduler hears the workers one after another.
     scheduler_faults = history.find_faults(start - history.lease, end, SCHEDULER)
-    may_be_unheard = any(fault.kind in SILENCE_KINDS for fault in scheduler_faults)
-    return len(peers) < 2 or history.has_tight_disks or may_be_suspended or may_be_unheard
+    if may_be_suspended or any(fault.kind in SILENCE_KINDS for fault in scheduler_faults):
+        return []
+    return [peer for peer in history.scans if peer != worker and history.is_healthy(peer, start, end)]
+
+
+def may_be_irreplaceable(history: History, job: Job, name: str) -> bool:
+    """On tight disks a job may mirror, and then deletes the irreplaceable ancestors of its outputs."""
+    sources = (source for source in list(job.consumers) if not job.can_recompute(source))
+    return not job.can_recompute(name) or (
+        history.has_tight_disks and any(get_producer(name) in list_descendants(job, source) for source in sources)
+    )
+
+
+def has_unmovable_copy(history: History, worker: str, start: float, end: float) -> bool:
+    """Returns whether `worker` had an irreplaceable object at `end` that two peers could not hold since `start`."""
+    peers = set(list_usable_peers(history, worker, start, end))
+    free_peers = {peer for peer in peers if not history.has_tight_disk(peer)}
+    for job in (job for job in history.jobs.values() if job.end_time >= start):
+        for name, replicas in job.replicas.items():
+            if any(item.worker == worker and item.last_absent < end <= item.last_seen for item in replicas):
+                durable = (item for item in replicas if max(item.start, item.last_unsynced) < start)
+                holders = peers & {item.worker for item in durable if item.last_seen >= end}
+                if len(free_peers | holders) < 2 and may_be_irreplaceable(history, job, name):
+                    return True
+    return False
 
 
 def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
     """A drain ends with exit code 0 and an empty directory.
 
-    Another fault may delay it past its timeout, or leave no peer for the second copies, which the worker then keeps.
+    Another fault may delay it past its timeout, or leave no peer for the second copy of an irreplaceable object. The
+    worker then keeps its files.
     """
     for scan in (scan for scan in scans if scan["exit_code"] is not None):
         time, exit_code = scan["time"], scan["exit_code"]
         drains = [fault for fault in history.find_faults(time, time, worker) if fault.kind == "drain"]
         is_delayed = any(len(history.find_faults(drain.start, time)) > 1 for drain in drains)
-        may_keep_files = is_delayed and any(may_lack_peers(history, worker, drain.start, time) for drain in drains)
+        may_keep_files = is_delayed and any(has_unmovable_copy(history, worker, drain.start, time) for drain in drains)
         if not (not scan["jobs"] or may_keep_files if exit_code == 0 else exit_code == 1 and is_delayed):
             yield Violation("failed_drain", f"{worker} exited at {time} with exit_code={exit_code} jobs={scan['jobs']}")
 

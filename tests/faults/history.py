@@ -172,10 +172,12 @@ class History:
 
     def may_outgrow_disk(self, job: Job, attempt: Attempt) -> bool:
         """A task without a `disk` hint may outgrow a tight disk once it writes, and start again."""
-        if not self.has_tight_disks or job.tasks[attempt.task].get("disk") or attempt.disk_bytes == 0:
-            return False
-        limits = {worker: scans[0]["limit_bytes"] or math.inf for worker, scans in self.scans.items()}
-        return limits.get(attempt.worker) == min(limits.values())
+        has_hint = bool(job.tasks[attempt.task].get("disk"))
+        return not has_hint and attempt.disk_bytes > 0 and self.has_tight_disk(attempt.worker)
+
+    def has_tight_disk(self, worker: str) -> bool:
+        limits = {name: scans[0]["limit_bytes"] or math.inf for name, scans in self.scans.items()}
+        return self.has_tight_disks and limits.get(worker) == min(limits.values())
 
     def is_disk_half_full(self, worker: str, start: float, end: float) -> bool:
         scans = self.scans.get(worker, [])[self.find_scan_index(worker, start) : self.find_scan_index(worker, end)]

@@ -297,6 +297,8 @@ def test_returning_worker_deletes_before_it_starts_a_task(script, fault, expecte
     ],
 )
 def test_drain_empties_the_directory(script, exit_code, jobs, other_fault, expected_kinds):
+    script.tasks["b"]["rerun"] = "never"
+    script.add_replica("b/x", "w1", 31, 105)
     script.add_fault(f"drain w1 40 50\n{other_fault}")
     script.add_scan("w1", 49, jobs, exit_code=exit_code)
     assert script.find_violations() == expected_kinds
@@ -313,7 +315,42 @@ def test_drain_empties_the_directory(script, exit_code, jobs, other_fault, expec
     ],
 )
 def test_drain_beside_two_healthy_peers_keeps_files_only_if_they_may_be_unusable(script, other_faults, is_excused):
+    script.tasks["b"]["rerun"] = "never"
+    script.add_replica("b/x", "w1", 31, 105)
     script.add_fault(f"drain w1 40 50\n{other_faults}")
+    script.add_scan("w1", 49, {"1": 5}, exit_code=0)
+    assert ("failed_drain" not in script.find_violations()) == is_excused
+
+
+@pytest.mark.parametrize(
+    ("never_task", "removal_time", "has_tight_disks", "is_excused"),
+    [
+        ("b", 105, False, True),
+        ("b", 45, False, False),  # The kept files do not include the replica.
+        ("c", 105, False, False),
+        ("c", 105, True, False),
+        ("a", 105, False, False),
+        ("a", 105, True, True),  # The job may mirror.
+    ],
+)
+def test_drain_with_one_peer_keeps_files_only_for_an_irreplaceable_object(
+    script, never_task, removal_time, has_tight_disks, is_excused
+):
+    script.has_tight_disks = has_tight_disks
+    script.tasks[never_task]["rerun"] = "never"
+    script.add_replica("b/x", "w1", 31, removal_time)
+    script.add_fault("drain w1 40 50\nkill w2 41 49")
+    script.add_scan("w1", 49, {"1": 5}, exit_code=0)
+    assert ("failed_drain" not in script.find_violations()) == is_excused
+
+
+@pytest.mark.parametrize(("holders", "is_excused"), [(["w2"], True), (["w2", "w3"], False)])
+def test_drain_beside_tight_disks_keeps_no_third_copy(script, holders, is_excused):
+    script.has_tight_disks = True
+    script.tasks["b"]["rerun"] = "never"
+    for worker in ["w1", *holders]:
+        script.add_replica("b/x", worker, 31, 105)
+    script.add_fault("drain w1 40 50\nslow w2 41 49")
     script.add_scan("w1", 49, {"1": 5}, exit_code=0)
     assert ("failed_drain" not in script.find_violations()) == is_excused
 

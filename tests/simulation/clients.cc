@@ -149,31 +149,41 @@ void JobClient::request_uploads() {
     const bool is_idle = reply.remaining_upload_count() + reply.remaining_kept_result_count() == 0;
     if (!record_status(reply) || (is_idle && !scenario_.has_kept_results)) return;
     for (const pb::ObjectLocation& location : reply.locations()) {
-      push_upload(location, world_.get_time() + kPushWaitUs);
+      Push& push = state_->pushes[location.id().object()];
+      if (push.is_running && push.address == location.addresses(0)) continue;
+      push = {location.addresses(0), push.generation + 1, /*is_running=*/true};
+      push_upload(location, push.generation, world_.get_time() + kPushWaitUs);
     }
     state_->process->schedule_action(is_idle ? kSecond : 10 * kPollIntervalUs, [this] { request_uploads(); });
   });
 }
 
 // Polls until the worker has verified the file, or has not been receiving it at `deadline`.
-void JobClient::push_upload(const pb::ObjectLocation& location, TimeUs deadline) {
+void JobClient::push_upload(const pb::ObjectLocation& location, uint32_t generation, TimeUs deadline) {
   const ObjectId id = from_proto(location.id());
   const ObjectContent content = from_proto(location.content());
   SIMULATION_EXPECT(content == scenario_.graph->get_upload_content(id.object), "upload {} has another checksum", id);
   const WorkerMachine& target = world_.get_worker(location.addresses(0));
   WorkerHost* host = target.get_host();
+  // Like the real client, it reports no failure of a push that a later one has superseded.
+  const auto end_push = [&](bool has_failed) {
+    Push& push = state_->pushes.at(id.object);
+    if (push.generation != generation) return;
+    push.is_running = false;
+    if (has_failed) state_->failed_pushes.push_back(id);
+  };
   if (host && host->process->is_running() && world_.network.can_reach_data_port(kClientNode, target.node)) {
     const ReplicaFile* file = target.disk.find_file(id.job, id.object, content);
     if (file && file->is_complete) {
       state_->first_push_failure_times.erase(id.object);
-      return;
+      return end_push(/*has_failed=*/false);
     }
     if (host->store.is_receiving(id) || host->store.accept_push(id, state_->process)) {
       deadline = world_.get_time() + kPollIntervalUs;
     }
   }
-  if (world_.get_time() >= deadline) return state_->failed_pushes.push_back(id);
-  state_->process->schedule_action(kPollIntervalUs, [=, this] { push_upload(location, deadline); });
+  if (world_.get_time() >= deadline) return end_push(/*has_failed=*/true);
+  state_->process->schedule_action(kPollIntervalUs, [=, this] { push_upload(location, generation, deadline); });
 }
 
 void JobClient::request_results() {

@@ -51,6 +51,12 @@ class JobClient {
   JobId get_job_id() const { return job_; }
 
  private:
+  // The latest push of an input file.
+  struct Push {
+    std::string address;
+    uint32_t generation = 0;
+    bool is_running = false;
+  };
   struct ProcessState {
     ProcessState(World& world, double repeat_probability);
 
@@ -58,6 +64,7 @@ class JobClient {
     SchedulerClient submitter;
     SchedulerClient collector;
     SchedulerClient canceller;
+    std::map<ObjectIndex, Push> pushes;
     std::vector<ObjectId> failed_pushes;
     std::map<ObjectIndex, TimeUs> first_push_failure_times;
     std::map<std::pair<ObjectIndex, std::string>, TimeUs> first_download_failure_times;  // By holder.
@@ -71,7 +78,7 @@ class JobClient {
   // Returns whether the job is still live.
   bool record_status(const pb::ClientReply& reply);
   void request_uploads();
-  void push_upload(const pb::ObjectLocation& location, TimeUs deadline);
+  void push_upload(const pb::ObjectLocation& location, uint32_t generation, TimeUs deadline);
   void request_results();
   void download_result(const pb::ObjectLocation& location, int address_index);
   void cancel_job();

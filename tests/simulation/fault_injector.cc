@@ -154,10 +154,11 @@ void FaultInjector::drain_worker(const Fault& fault) {
   WorkerHost* host = machine.get_host();
   if (!host) return;
   machine.restart_delay_after_drain_us = fault.duration_us;
-  ++host->requested_drain_count;
+  host->requested_drain_count += fault.kind == FaultKind::kDrainRequest ? 1 : 0;
   // A requested drain has no end while no peer can take the replicas, so SIGTERM follows.
   host->process->schedule_action(fault.kind == FaultKind::kDrain ? 0 : world_.scenario.drain_timeout_us, [host] {
     host->has_received_signal = true;
+    ++host->requested_drain_count;
     host->deliver_event(worker::DrainRequested{});
   });
   if (fault.kind == FaultKind::kDrain) return;

@@ -154,6 +154,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
   SIMULATION_EXPECT(held_job.hold_time && held_job.is_live() && job.scenario.predecessor_index &&
                         &held_job.scenario == &world_.scenario.jobs[*job.scenario.predecessor_index],
                     "job={} takes over job={}, which is not its held predecessor", record.job(), record.held_job());
+  job.may_mirror |= held_job.may_mirror;
   job.collected_results = map_contents(job, held_job, held_job.collected_results);
   const std::vector<int64_t> output_bytes = count_held_output_bytes(job);
   const int64_t adoptable_bytes = count_adoptable_bytes(job);

@@ -103,24 +103,36 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
   }
 }
 
+bool PromiseChecker::is_irreplaceable(const JobHistory& job, ObjectIndex object) const {
+  std::set<TaskIndex> visited_tasks;
+  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
+    const TaskIndex producer = job.graph.get_producer(stack.back());
+    stack.pop_back();
+    if (job.get_rerun_mode(producer) == RerunMode::kNever && !job.graph.get_settings(producer).is_skipped) return true;
+    if (!job.may_mirror || !visited_tasks.insert(producer).second) continue;
+    std::ranges::copy_if(job.graph.get_inputs(producer), std::back_inserter(stack), [&](ObjectIndex input) {
+      return !replicas_.find_last_certain_contact(job.journaled.id, input, job.get_content(input), turn_time_);
+    });
+  }
+  return false;
+}
+
 void PromiseChecker::check_kept_replicas(uint64_t worker_id) {
-  std::set<std::pair<JobId, TaskIndex>> visited_tasks;
-  const auto is_irreplaceable = [&](const ObjectId& id) {
+  // The checker does not know the reservations, so only a large disk certainly has the space for a copy.
+  const bool has_large_disks = world_.scenario.workers[0].disk_limit_bytes == WorkerSettings().disk_limit_bytes;
+  const size_t peer_count = replicas_.count_healthy_workers(turn_time_);
+  SIMULATION_EXPECT(!has_large_disks || peer_count < 2,
+                    "worker_id={} is told to keep its replicas, but peer_count={} can take them", worker_id,
+                    peer_count);
+  const auto needs_replica = [&](const ObjectId& id) {
     const JobHistory& job = get_job(id.job);
-    // Mirroring replaces an irreplaceable object by those that derive from it, unless an input has kept two copies.
-    for (std::vector<ObjectIndex> stack = {id.object}; !stack.empty();) {
-      const TaskIndex producer = job.graph.get_producer(stack.back());
-      stack.pop_back();
-      if (job.get_rerun_mode(producer) == RerunMode::kNever) return true;
-      if (!job.may_mirror || !visited_tasks.insert({id.job, producer}).second) continue;
-      std::ranges::copy_if(job.graph.get_inputs(producer), std::back_inserter(stack), [&](ObjectIndex input) {
-        return replicas_.count_durable_copies(id.job, input, job.get_content(input)) < 2;
-      });
-    }
-    return false;
+    // The job may have ended later in this turn.
+    return job.end_time.value_or(world_.get_time()) == world_.get_time() && is_irreplaceable(job, id.object) &&
+           replicas_.count_healthy_holders(id.job, id.object, job.get_content(id.object), turn_time_) < 2;
   };
-  SIMULATION_EXPECT(replicas_.has_listed_replica(worker_id, is_irreplaceable),
-                    "worker_id={} is told to keep its replicas, but each can be recomputed", worker_id);
+  SIMULATION_EXPECT(replicas_.has_listed_replica(worker_id, needs_replica),
+                    "worker_id={} is told to keep its replicas, but each can be recomputed or has two other copies",
+                    worker_id);
 }
 
 void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
@@ -277,8 +289,15 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
                         id);
     });
   }
+  // A rerun that has started in an ancestor outlasts the exclusion of an unreachable holder.
+  const bool continues_rerun =
+      row.state == TaskState::kAssigned && std::ranges::any_of(job.graph.get_inputs(task), [&](ObjectIndex input) {
+        return job.journaled.tasks[job.graph.get_producer(input)].rerun_count > 0;
+      });
   const auto is_lost = [&](ObjectIndex output) {
-    return job.is_needed(output) && find_holder_silence(job, output).value_or(min_silence_us_) >= min_silence_us_ &&
+    if (!job.is_needed(output)) return false;
+    if (continues_rerun && !replicas_.has_reachable_copy(id.job, output, job.get_content(output))) return true;
+    return find_holder_silence(job, output).value_or(min_silence_us_) >= min_silence_us_ &&
            !replicas_.find_healthy_holder(id.job, output, job.get_content(output), turn_time_,
                                           job.get_release_time(output));
   };

@@ -56,6 +56,8 @@ class PromiseChecker : public Observer {
   // journal_checks.cc: what the scheduler decides.
   void apply_record(const pb::JournalRecord& record);
   void apply_worker_record(const pb::WorkerRecord& record);
+  // Whether no rerun can restore `object`. In a job that mirrors, that includes the reruns of its deleted ancestors.
+  bool is_irreplaceable(const JobHistory& job, ObjectIndex object) const;
   // Call when a Shutdown lets the worker keep its replicas.
   void check_kept_replicas(uint64_t worker_id);
   void apply_task_record(const pb::TaskRecord& record);

@@ -34,6 +34,8 @@ void ReplicaHistory::apply_arrivals(const ReceivedFrame& received, TimeUs turn_t
         listing.last_inventory[from_proto(entry.id())] = from_proto(entry.content());
         if (entry.is_cache()) listing.last_inventory_cache_ids.insert(from_proto(entry.id()));
       }
+    } else if (message.has_ready()) {
+      listing.is_ready = true;
     } else if (message.has_fetch_finished()) {
       const auto fetch = listing.fetches.find(from_proto(message.fetch_finished().id()));
       if (fetch == listing.fetches.end() || fetch->second.fetch_id() != message.fetch_finished().fetch_id()) continue;
@@ -41,12 +43,14 @@ void ReplicaHistory::apply_arrivals(const ReceivedFrame& received, TimeUs turn_t
       listing.cache_ids.erase(fetch->first);
       if (message.fetch_finished().is_cache()) listing.cache_ids.insert(fetch->first);
       listings_[fetch->second.source_worker_id()].first_failure_times.erase(received.worker_id);
+      listings_[fetch->second.source_worker_id()].has_failed_to_serve = false;
       listing.finished_fetch_ids.insert(fetch->second.fetch_id());
       listing.fetches.erase(fetch);
     } else if (message.has_fetch_failed()) {
       Listing& source = listings_[message.fetch_failed().source_worker_id()];
       const TimeUs first_time = source.first_failure_times.try_emplace(received.worker_id, received.time).first->second;
       source.may_be_unreachable |= received.time - first_time >= world_.scenario.scheduler_options.lease_us * 3 / 2;
+      source.has_failed_to_serve |= source.may_be_unreachable;
     } else if (message.has_replica_synced()) {
       listing.cache_ids.erase(from_proto(message.replica_synced().id()));
     } else if (message.has_replica_lost()) {
@@ -90,7 +94,7 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       }
     } else if (message.has_welcome()) {
       listing.last_hello_time = world_.get_time();
-      listing.has_sent_hello = listing.is_lost = listing.may_be_unreachable = false;
+      listing.is_ready = listing.has_sent_hello = listing.is_lost = listing.may_be_unreachable = false;
       listing.disconnect_time.reset();
       listing.fetches.clear();
       listing.cache_ids.clear();  // A refused Hello changes nothing.
@@ -165,6 +169,12 @@ bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const Object
   });
 }
 
+bool ReplicaHistory::has_reachable_copy(JobId job, ObjectIndex object, const ObjectContent& content) const {
+  return std::ranges::any_of(listings_ | std::views::values, [&](const Listing& listing) {
+    return !listing.has_failed_to_serve && !listing.find_ids(job, object, content).empty();
+  });
+}
+
 bool ReplicaHistory::has_reported_copy(JobId job, ObjectIndex object, const ObjectContent& content) const {
   return std::ranges::any_of(listings_ | std::views::values, [&](const Listing& listing) {
     return listing.has_sent_hello && std::ranges::any_of(listing.last_inventory, [&](const auto& entry) {
@@ -193,6 +203,14 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
     }
   }
   return std::nullopt;
+}
+
+size_t ReplicaHistory::count_healthy_workers(TimeUs time) const {
+  return std::ranges::count_if(world_.workers, [&](const auto& machine) {
+    if (!is_healthy(machine->index, time)) return false;
+    const Listing& listing = listings_.at(get_worker_id(machine->index));
+    return listing.is_ready && !listing.has_sent_hello && !listing.disconnect_time;
+  });
 }
 
 size_t ReplicaHistory::count_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content,

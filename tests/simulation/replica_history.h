@@ -50,6 +50,8 @@ class ReplicaHistory {
   bool has_reported_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
   size_t count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const;
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
+  // Whether a worker lists these bytes that was never unreachable, or has served a download since.
+  bool has_reachable_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
 
   // Returns when the scheduler last heard a worker with a listed replica.
   std::optional<TimeUs> find_last_contact(JobId job, ObjectIndex object, const ObjectContent& content) const;
@@ -61,6 +63,8 @@ class ReplicaHistory {
   void record_fault(const Fault& fault);
   // Whether no fault could have made the worker look lost or unusable at `time`.
   bool is_healthy(uint32_t worker, TimeUs time) const;
+  // Counts the healthy workers that are connected and have sent Ready.
+  size_t count_healthy_workers(TimeUs time) const;
   // Returns a healthy worker that has an intact, listed replica with these bytes, and of which the scheduler has
   // handled a frame after `heard_after`.
   std::optional<uint32_t> find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time,
@@ -88,8 +92,10 @@ class ReplicaHistory {
     ConnectionId connection = 0;            // Of its last Hello.
     std::optional<TimeUs> disconnect_time;  // Of that connection.
     std::map<uint64_t, TimeUs>
-        first_failure_times;  // Of the downloads from it since a success, by the receiver's worker_id.
+        first_failure_times;           // Of the downloads from it since a success, by the receiver's worker_id.
+    bool has_failed_to_serve = false;  // It was `may_be_unreachable`, and no download from it has finished since.
     // The next Welcome resets these.
+    bool is_ready = false;
     bool has_sent_hello = false;
     bool is_lost = false;
     bool may_be_unreachable = false;  // The downloads of one peer have failed for 1.5 leases.
