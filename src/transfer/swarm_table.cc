@@ -3,7 +3,8 @@
 namespace handoff {
 namespace {
 
-constexpr TimeUs kIdleTimeoutUs = kSecond;
+// A member claims again only when one of its ranges has arrived, which takes seconds on a slow link.
+constexpr TimeUs kIdleTimeoutUs = 15 * kSecond;
 constexpr size_t kMaxAnswerBytes = kMaxChunkBytes;
 
 }  // namespace

@@ -54,9 +54,9 @@ TEST(SwarmTest, FirstClaimOwnsARangeUntilTheSwarmIsIdle) {
   EXPECT_EQ(claim_ranges("a", 0), "");
   EXPECT_EQ(claim_ranges("a", 2), "a\na\n");
   EXPECT_EQ(claim_ranges("b", 1), "a\na\nb\n");
-  table.expire_swarms(2 * kSecond);
+  table.expire_swarms(16 * kSecond);
   EXPECT_EQ(claim_ranges("c", 9), "a\na\nb\nc\n");
-  table.expire_swarms(3 * kSecond);
+  table.expire_swarms(17 * kSecond);
   EXPECT_EQ(claim_ranges("c", 1), "c\n");
 }
 
