@@ -47,7 +47,8 @@ TEST(VariableUseTest, RecognizesAssignmentInCompoundCommands) {
         "IFS=\"|\" read -r lane; echo $lane", "IFS=$' \\t' read lane; echo $lane", "builtin read lane; echo $lane",
         "time for lane in 1; do echo $lane; done", "function f { for lane in 1; do echo $lane; done; }",
         "(for lane in 1; do case $lane in 1) echo $lane;; esac; done)", "sh -c 'lane=1; echo '\"$x\"' $lane'",
-        "cat <<END-OF-NOTE\ntext\nEND-OF-NOTE\nlane=1; echo $lane", "awk '{ for (lane=1; ; ) print $lane }'"}) {
+        "cat <<END-OF-NOTE\ntext\nEND-OF-NOTE\nlane=1; echo $lane", "awk '{ for (lane=1; ; ) print $lane }'",
+        "time while read -r lane; do echo $lane; done <<< 1"}) {
     EXPECT_EQ(find_use(script), VariableUse::kNone) << script;
   }
   for (const std::string script :
