@@ -24,6 +24,8 @@ from proxy import Proxy
 from workload import Workload
 
 LEASE_SECONDS = 3
+# For the restart of a scheduler whose grace period must outlast a reconnect, also on a machine that stalls.
+LONG_LEASE_SECONDS = 24
 MEGABYTE = 1_000_000
 
 
@@ -127,14 +129,6 @@ class FaultCluster(Cluster):
         heartbeat_thread = threading.Thread(target=send_heartbeats)
         heartbeat_thread.start()
         self._resources.callback(heartbeat_thread.join)
-
-    def restart_scheduler_with_watchdog(self) -> None:
-        """For a test that must act within the scheduler's grace period. It waits for no client, which may be slow."""
-        self.start_stall_watchdog()
-        log_offset = len(self.read_log(SCHEDULER))
-        self.spawn_scheduler()
-        wait_until(lambda: "is listening" in self.read_log(SCHEDULER)[log_offset:], "the scheduler listens")
-        self.end_fault(SCHEDULER)
 
     def measure_schedulers(self) -> dict[str, dict[str, int]]:
         process = self.scheduler

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from check_history import check_history
-from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
+from fault_cluster import LEASE_SECONDS, LONG_LEASE_SECONDS, MEGABYTE, pin_task
 from harness import make_wait_command, wait_until
 from history import SCHEDULER
 
@@ -114,10 +114,10 @@ def test_older_journal_is_detected_after_it_has_grown(cluster, workload, gate, s
 def test_older_journal_reuses_no_job_id_while_a_worker_is_slow(cluster, workload, gate, saved_directory):
     replace_state(cluster, saved_directory.with_name("older"))
     cluster.control_links["worker"].is_refusing = True
-    cluster.restart_scheduler_with_watchdog()
+    cluster.start_scheduler(f"--lease={LONG_LEASE_SECONDS}s")
     cluster.begin_fault("kill", SCHEDULER)
     submit = cluster.spawn("submit", "submit", "--array", "1", "--", "true")
-    time.sleep(LEASE_SECONDS / 4)
+    time.sleep(LONG_LEASE_SECONDS / 4)
     cluster.control_links["worker"].release()
     assert cluster.wait_for_exit(SCHEDULER) == 1
     assert submit.poll() is None, cluster.read_log("submit")

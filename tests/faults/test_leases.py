@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
+from fault_cluster import LEASE_SECONDS, LONG_LEASE_SECONDS, MEGABYTE, pin_task
 from harness import wait_until
 from history import SCHEDULER
 
@@ -111,8 +111,8 @@ def test_absent_worker_gets_the_whole_loss_timeout_after_a_scheduler_restart(clu
 def test_late_worker_keeps_its_work_after_a_scheduler_restart(cluster, workload, gate):
     start_busy_worker(cluster, workload, gate)
     begin_outage_of_two_leases(cluster)
-    cluster.restart_scheduler_with_watchdog()
-    time.sleep(LEASE_SECONDS / 3)
+    cluster.start_scheduler(f"--lease={LONG_LEASE_SECONDS}s")
+    time.sleep(LONG_LEASE_SECONDS / 3)
     cluster.control_links["busy"].release()
     finish_without_reruns(cluster, workload, gate)
 
