@@ -109,3 +109,14 @@ that only a possible rollback would read, which happened before too.
 `docs/guarantees.md` also gained four exceptions, so its own text is weaker: two attempts can overlap if the worker cannot pause one, a
 task without `disk` can fail at half of a disk, some outputs stay during a rollback, and tasks that share an overwritten input run again.
 These describe what the product already did.
+
+## Follow-up
+
+Both checks of kept files are [stricter now](simulator-checks-of-drains.md), and `time while read` has its case again. The put in a
+container keeps its exemption: LeakSanitizer needs `/proc` to list the process under its own id, and the test exists for the case in which it does not.
+
+| Test | Reverted | Result |
+|---|---|---|
+| `UnrelatedAbsenceTest` | The comparison with `first_unknown_job` | Fails |
+| `test_process_of_another_user_fails_its_task_without_a_retry` | The timeout of 5 s | Both cases fail |
+| `test_undeletable_sandbox_is_moved_and_deleted_later` | The move | Both cases fail |

@@ -146,3 +146,19 @@ syncs, renames, sends and `epoll_wait` calls, and with delays of up to 0.4 s in 
 
 A script in `tests/known_bugs` fails the suite only after three runs without a verdict. All three ran beside the other scripts,
 so the same load could fail them all. The third now runs alone. At a load average of 150, all 74 scripts reached a verdict in their first run.
+
+## The last three
+
+| Test | Cause | Now |
+|---|---|---|
+| The late-worker and older-journal tests | The worker had 2.6 s to reconnect, after its delay of 1 s | See below |
+| `test_older_journal_is_detected_after_it_has_grown`, which hung twice | The slow run made its attempt older than 30 s, so its outputs waited for `syncfs`, beside scripts that wrote gigabytes. Both workers' exits were blocked until the same instant, as by one sync | Unchanged: that wait is [documented](../docs/worker-runtime.md), and CI runs those scripts after the suites |
+| `test_swarm_outlives_a_member` | [The product](bug-swarm-forgets-owners.md) | Fixed |
+
+The cause of the hang was checked by delaying `syncfs` with strace. With an attempt of 31 s the job stood at 2 of 4 tasks on an active worker,
+as in CI. With one of 5 s it finished without that call. The hung run itself has no trace.
+
+A test that a late worker is still in time must have a deadline, so the two tests now scale it. The outage still lasts two leases of 3 s, but the
+scheduler restarts with a lease of 24 s, and the worker is late by the same third or quarter of that. This leaves 20 s instead of 2.6 s. They no
+longer use the watchdog, so no run is repeated or skipped. The older-journal test fails with a grace period of a sixth of a lease, and the
+late-worker test if an awaited worker is lost after a quarter. They take 12 s longer together.

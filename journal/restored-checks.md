@@ -10,7 +10,8 @@ A model listed these from the history of the tests.
 | `WorkersWithHalfTheLinkRateReceiveLess` | An easier workload | `ProducersWithHalfTheLinkRateReceiveLess` has the original workload and limit, as an expected failure. It concerns speed only, and the planner is unchanged |
 
 The late-worker and older-journal tests must still release a link within 3.6 s of a scheduler's start. The watchdog covers a stall of
-the test's process; a stall of the worker alone fails them, because the worker is then really too late.
+the test's process; a stall of the worker alone fails them, because the worker is then really too late. That window was
+[later widened](intermittent-tests.md#the-last-three).
 
 ## Seed 21010032
 

@@ -26,7 +26,7 @@ the reservations on a small disk.
 | Hostile 1100200220; with `--hold` 1200701791 | A needless rerun | The checker lacked a documented rule: a rerun that has started in an ancestor outlasts the exclusion of an unreachable holder. Added for such a holder only |
 | `--hold` 1100302059 | A healthy worker is lost | A paused worker missed the `Shutdown` of a requested drain, and drained again for its signal. The checker counted the two as one request |
 | `--unreachable-worker` 1300600102 | An upload never ends | The simulated client reported the failure of a superseded push, which ended the current one. The real client does not, and the model now follows it |
-| `--unreachable-worker` 1200602329 and 1300602336 | A result is never collected | The product: the only reachable worker has no free space for it, as in `unreachable_result_without_spare_space_hangs` |
+| `--unreachable-worker` 1200602329, 1300602336 and 1400600419; with `--hold` 1400900148 and 1400902758 | A result is never collected | The product: the only reachable worker has no free space for it, as in `unreachable_result_without_spare_space_hangs` |
 | Hostile 930002075 | A job of 15 KiB mirrors | The product: admission keeps half a disk free for its unhinted tasks, and another job's uncollected result forbids forcing them. No task is tried, yet the job counts as waiting for space |
 
 ## The soak with holds
@@ -36,3 +36,5 @@ the reservations on a small disk.
 was `growth`: the stable worker's median went from 45.6 to 52.6 MB. That is no leak. A worker maps a broadcast input of 6 MB while it has
 it, which shows as a step of `RssFile`, and the last third had more broadcasts. Without one, it had 44 to 47 MB. The check is unchanged, so a
 short soak can fail this way.
+
+A run of 1,200 s with `--resume-rate 0.7 --hold-rate 0.8 --tight-disk-limit 2500000 --seed 7302` had 466 jobs, 40 of them held, 502 faults and no violation.
