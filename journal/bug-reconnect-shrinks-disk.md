@@ -9,5 +9,5 @@
 - **Second fix:** A tester (a model) showed the same loss after a restart of the worker, because the peak was only in memory. The
   `identity` file now stores it, and `--disk-limit` caps it. The total size of the file system would not do: where others fill most of
   it for good, jobs would wait for space that never existed. Test: `RestartOnAFullFileSystemReportsTheSavedSizeOfTheDiskUpToItsLimit`.
-- **Cost:** After a permanent loss of space, a restart needs a lower `--disk-limit` to end the waits. A worker that starts on a full
-  file system with a new directory, or without `--disk-limit`, still counts as small.
+- **Cost:** After a permanent loss of space, a restart needs a lower `--disk-limit` to end the waits. A start on a full
+  file system with a new directory is [another bug](bug-start-on-full-disk.md).

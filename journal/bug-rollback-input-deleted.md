@@ -11,6 +11,6 @@
   leave the job the space to finish.
 - **Test:** `PinnedScenarioTest.TakeoverOnMinimalDisksKeepsIrreplaceableInputs`.
 - **Cost:** If no rerun fits, the copy is still evicted, half a lease later. The alternative is a certain failure for space
-  instead of a possible one.
+  instead of a possible one. For outputs of `rerun = "never"`, the job [now waits](bug-rollback-input-evicted.md).
 - **Rejected:** Not adopting a task whose output is lost. That reruns all its descendants even if it is deterministic, and a
   lost worker opens the same reruns without a takeover.

@@ -463,6 +463,7 @@ class CommandLine {
     add_size(command, "--snapshot-interval", options.snapshot_interval_bytes, "Journal bytes between snapshots");
     add_text(command, "--confirm-journal", "CODE", options.confirmation_code,
              "Continue a journal that a worker has marked as outdated; the error prints CODE");
+    command->add_flag("--fixed-workers", options.has_fixed_workers)->group("");  // For `run --local`.
 
     command->option_defaults()->group(kComparisonGroup);
     add_choice(command, "--replication", options.replication,

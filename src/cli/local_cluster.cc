@@ -118,6 +118,7 @@ absl::StatusOr<std::unique_ptr<TemporaryCluster>> TemporaryCluster::start(LocalC
   if (error) return make_errno_status(error.value(), "cannot create a directory in $TMPDIR");
   options.directory = fs::absolute(parent / ("handoff-" + generate_random_hex(4)), error);
   options.scheduler_arguments.emplace_back("--http=off");
+  options.scheduler_arguments.emplace_back("--fixed-workers");
   std::unique_ptr<TemporaryCluster> cluster(new TemporaryCluster);
   cluster->access_ = generate_loopback_access();
   HANDOFF_ASSIGN_OR_RETURN(cluster->launcher_socket_, start_launcher(options, &cluster->access_, {}));

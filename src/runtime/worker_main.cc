@@ -38,6 +38,11 @@ void divide_disk_limit(const WorkerOptions& options, WorkerResources& resources)
   limit_bytes -= resources.log_capacity_bytes;
   if (options.disk_limit_bytes != 0 && share_bytes >= kMinMarginBytes)
     limit_bytes -= std::min(share_bytes, kMaxMarginBytes);
+  const uint64_t total_bytes = resources.store->get_free_space().measure_total_bytes();
+  resources.config.max_disk_limit_bytes =
+      options.disk_limit_bytes != 0
+          ? std::min(limit_bytes, total_bytes)
+          : subtract_saturating(compute_default_disk_limit(total_bytes), resources.log_capacity_bytes);
 }
 
 // Containers share the boot id of their kernel, and machines that were cloned from one image do not.
@@ -56,7 +61,9 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
           .machine_id = read_machine_id(),
           .cpus = options.cpus != 0 ? options.cpus : read_cpu_limit(),
           .memory_bytes = options.memory_bytes != 0 ? options.memory_bytes : read_memory_limit(),
-          .disk_limit_bytes = options.disk_limit_bytes != 0 ? options.disk_limit_bytes : capacity_bytes / 10 * 9,
+          .disk_limit_bytes =
+              options.disk_limit_bytes != 0 ? options.disk_limit_bytes : compute_default_disk_limit(capacity_bytes),
+          .has_default_disk_limit = options.disk_limit_bytes == 0,
           .drain_timeout_us = options.drain_timeout_us,
           .idle_timeout_us = options.idle_timeout_us,
           .time_limit_us = options.time_limit_us,

@@ -24,6 +24,11 @@ uint64_t FreeSpace::measure_bytes() {
   return free_bytes;
 }
 
+uint64_t FreeSpace::measure_total_bytes() const {
+  struct statfs status;
+  return ::statfs(path_.c_str(), &status) == 0 ? uint64_t{status.f_blocks} * status.f_frsize : 0;
+}
+
 void FreeSpace::measure_before_delete() {
   if (get_time_us() >= has_space_until_us_) measure_bytes();
 }

@@ -17,6 +17,9 @@ class FreeSpace {
   // periodically, and before every delete, which would otherwise hide that the file system was full.
   uint64_t measure_bytes();
 
+  // Returns the size of the file system, or 0 if that is unknown.
+  uint64_t measure_total_bytes() const;
+
   // For frequent deletes: skips the measurement while writes cannot yet have used up the last measured free space.
   void measure_before_delete();
 

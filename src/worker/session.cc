@@ -68,6 +68,7 @@ void Worker::dispatch_event(const Connected& event) {
   }
   // The scheduler takes this as the size of the disk. The first heartbeat reports a temporary reduction.
   hello->set_disk_limit_bytes(std::max(get_usable_disk_bytes(), peak_usable_disk_bytes_));
+  hello->set_max_disk_limit_bytes(context_.config.max_disk_limit_bytes);
   hello->set_sent_at_us(hello_sent_at_us_);
   replicas_.list_inventory(hello);
   attempts_.list_attempts(hello);
@@ -207,6 +208,11 @@ void Worker::send_frame() {
 
 void Worker::dispatch_event(const StatisticsUpdated& event) {
   statistics_ = event;
+  if (Config& config = context_.config; config.has_default_disk_limit) {
+    // The stored bytes are left out, because they include downloads that are not written yet.
+    const uint64_t limit_bytes = compute_default_disk_limit(event.file_system_free_bytes);
+    config.disk_limit_bytes = std::max(config.disk_limit_bytes, std::min(limit_bytes, config.max_disk_limit_bytes));
+  }
   file_system_capacity_bytes_ = std::min(event.file_system_free_bytes, UINT64_MAX / 2) + context_.disk.stored_bytes;
   peak_usable_disk_bytes_ = std::max(peak_usable_disk_bytes_, get_usable_disk_bytes());
 }

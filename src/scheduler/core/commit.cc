@@ -178,7 +178,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   if (row.state == TaskState::kSaving) finish_saving(state, job, task);
 }
 
-bool is_saved(const State& state, const Job& job, ObjectIndex output) {
+bool is_saved(State& state, const Job& job, ObjectIndex output) {
   const Object& entry = job.objects[output];
   if (!job.can_rerun(job.graph->get_producer(output))) {
     return job.uploads.unavailable.contains(output) || !needs_durable_copies(state, job, output) ||

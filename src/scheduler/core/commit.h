@@ -12,7 +12,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 // Whether `report`, which has every output, differs from the task's committed attempt.
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
 // Whether `output` has the copies that its task waits for in state kSaving.
-bool is_saved(const State& state, const Job& job, ObjectIndex output);
+bool is_saved(State& state, const Job& job, ObjectIndex output);
 // Ends the state kSaving of `task` once its needed outputs have their durable copies.
 void finish_saving(State& state, Job& job, TaskIndex task);
 // Moves `task` from kSaving to kDone, whatever copies its outputs have.

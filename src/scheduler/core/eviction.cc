@@ -34,7 +34,7 @@ std::optional<EvictionCost> get_required_copy_cost(const State& state, const Job
     return job.is_never_output(object) ? EvictionCost::kNeverOutputCopy : EvictionCost::kFileCopy;
   }
   if (job.objects[object].reference_count > 0 || state.may_have_unprocessed_loss() ||
-      is_pinned_for_rollback(job, object) ||
+      is_pinned_for_rollback(job, object) || is_reserved_for_rollback(state, job, object) ||
       (!job.space_wait.risks_rollback_inputs && may_be_rollback_input(job, object))) {
     return std::nullopt;
   }

@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/units.h"
 #include "scheduler/core/absences.h"
 #include "scheduler/core/eviction.h"
 #include "scheduler/core/held_jobs.h"
+#include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
 
 namespace handoff {
@@ -34,6 +36,27 @@ bool has_possible_copies(const State& state, const Job& job, ObjectIndex object,
   const uint32_t safe_count = count_safe_copies(state, job, object);
   return safe_count >= get_required_copy_count(job, object) ||
          (safe_count == 1 && lacks_second_holder(state, job, object, min_capacity_bytes));
+}
+
+// Whether a peer that has never had the space for `object` would have it without the other users of its file system.
+// They may stay for good, so each peer is awaited for one absence timeout in all, which starts here.
+bool awaits_free_space(State& state, const Job& job, ObjectIndex object) {
+  bool is_awaited = false;
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (!worker.keeps_replicas() || worker.configured_capacity_bytes >= job.get_size(object) ||
+        worker.max_capacity_bytes < job.get_size(object) || worker.replicas.contains(job.get_key(object)))
+      continue;
+    if (worker.space_awaited_since == 0) {
+      worker.space_awaited_since = state.now;
+      add_job_event(state, job, "single_copy", job.graph->get_producer(object),
+                    fmt::format("its consumers wait up to {} for {} of free space on worker {}, for a second copy",
+                                format_duration(get_absence_timeout(state.options)), format_size(job.get_size(object)),
+                                worker.get_name()));
+    }
+    is_awaited |= state.now - worker.space_awaited_since < get_absence_timeout(state.options);
+  }
+  return is_awaited;
 }
 
 // A later step of a rollback may need the output of a rerun. Recomputing it could change its producer's other outputs
@@ -68,6 +91,12 @@ bool can_restore_object(const Job& job, ObjectIndex object) {
                          [&](ObjectIndex input) { return job.objects[input].present_count == 0; });
   }
   return true;
+}
+
+// Whether `object` is an output of rerun=never, or may be irreplaceable because such an ancestor is deleted.
+bool preserves_never_output(const Job& job, ObjectIndex object) {
+  return job.booking.has_never_task &&
+         (job.can_recompute(object) ? !can_restore_object(job, object) : job.is_never_output(object));
 }
 
 // Whether the job mirrors its outputs, and the loss of one worker could still cause a rerun that reads the unreferenced
@@ -202,9 +231,11 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
 
 bool can_release_copy(const State& state, const Job& job, ObjectIndex object) {
   if (!job.is_short_of_space) return false;
-  if (job.risks_never_outputs || !job.booking.has_never_task || state.admission.copy_count == 1) return true;
-  // An output that derives from a deleted one may be irreplaceable too.
-  return job.can_recompute(object) ? can_restore_object(job, object) : !job.is_never_output(object);
+  return job.risks_never_outputs || state.admission.copy_count == 1 || !preserves_never_output(job, object);
+}
+
+bool is_reserved_for_rollback(const State& state, const Job& job, ObjectIndex object) {
+  return !state.options.has_fixed_workers && may_be_rollback_input(job, object) && preserves_never_output(job, object);
 }
 
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object) {
@@ -218,7 +249,7 @@ bool has_required_copies(const State& state, const Job& job, ObjectIndex object)
   return has_possible_copies(state, job, object, job.get_size(object));
 }
 
-bool awaits_second_holder(const State& state, const Job& job, ObjectIndex object) {
+bool awaits_second_holder(State& state, const Job& job, ObjectIndex object) {
   const auto may_stay = [](const WorkerEntry& holder) {
     return holder.keeps_replicas() || holder.is_restart_expected();
   };
@@ -233,7 +264,8 @@ bool awaits_second_holder(const State& state, const Job& job, ObjectIndex object
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable;
   };
   // No task reads a pure result, so the wait would only delay the delivery that protects it.
-  return (has_absent_worker(state) && !job.graph->get_consumers(object).empty()) ||
+  return (!job.graph->get_consumers(object).empty() &&
+          (awaits_free_space(state, job, object) || has_absent_worker(state))) ||
          std::ranges::any_of(state.live_workers, may_take_copy);
 }
 

@@ -28,14 +28,17 @@ bool is_replica_in_use(const State& state, const Job& job, ObjectIndex object, c
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether a stall may evict a copy of `object` that can_drop_replica protects.
 bool can_release_copy(const State& state, const Job& job, ObjectIndex object);
+// Whether the job waits for more disk space rather than give up the last copy of the unreferenced `object`, without
+// which the rollback of an open rerun would need a task with rerun=never to run again.
+bool is_reserved_for_rollback(const State& state, const Job& job, ObjectIndex object);
 // Whether the object is referenced, or cannot be recomputed and a rerun may still read it. False for the output of a
 // stale task, which can_drop_replica releases: replacing its evicted replicas would never end.
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object);
 // Whether the object has its durable copies, or as many as the workers can give it.
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object);
 // Whether an output of rerun=never has fewer than two durable copies, and a peer that could hold the second one is
-// restarting or excluded, for less than the absence timeout so far.
-bool awaits_second_holder(const State& state, const Job& job, ObjectIndex object);
+// restarting, excluded or short of space that other programs use, for less than the absence timeout so far.
+bool awaits_second_holder(State& state, const Job& job, ObjectIndex object);
 // Returns how many durable copies a retained object should have.
 uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex object);
 // Counts the durable replicas on the holders that satisfy `is_counted`, up to two. Two holders with one address count

@@ -385,6 +385,8 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.resources.clear();
   for (const pb::ResourceCount& resource : hello.resources()) worker.resources[resource.name()] = resource.count();
   worker.configured_capacity_bytes = worker.capacity_bytes = hello.disk_limit_bytes();
+  worker.max_capacity_bytes = hello.max_disk_limit_bytes();
+  if (is_restarted) worker.space_awaited_since = 0;
   worker.has_small_disk = worker.capacity_bytes < state.options.min_shared_disk_bytes;
   worker.last_heard_at = state.now;
   worker.last_heartbeat.set_sent_at_us(hello.sent_at_us());

@@ -150,6 +150,14 @@ bool is_held_for_reruns(const Job& job, ObjectIndex object) {
   return entry.reference_count == 0 && entry.hold_count > 0 && entry.present_count > 0 && !job.can_recompute(object);
 }
 
+// Whether the job stores objects that no stall evicts while its reruns are open. Linear in the job.
+bool has_reserved_rollback_inputs(const State& state, const Job& job) {
+  return std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
+    const Object& entry = job.objects[object];
+    return entry.reference_count == 0 && entry.present_count > 0 && is_reserved_for_rollback(state, job, object);
+  });
+}
+
 // Returns whether the job stores irreplaceable objects only for reruns, and now mirrors its outputs instead.
 bool start_mirroring(State& state, Job& job) {
   const auto objects = std::views::iota(ObjectIndex{0}, job.graph->get_object_count());
@@ -400,11 +408,13 @@ void describe_shortages(State& state) {
   state.stall.space_notes.clear();
   for (const Job* job : list_jobs_that_wait_for_space(state)) {
     const auto other_bytes = static_cast<uint64_t>(state.admission.held_bytes - job->booking.held_bytes);
-    state.stall.space_notes[job->get_id()] =
-        fmt::format("waiting for disk space{}{}: {}",
-                    other_bytes > 0 ? fmt::format(", of which other jobs hold {}", format_size(other_bytes)) : "",
-                    protects_never_outputs(state, *job) ? ", to keep two copies of the outputs with rerun=never" : "",
-                    describe_shortage(state, *job));
+    state.stall.space_notes[job->get_id()] = fmt::format(
+        "waiting for disk space{}{}: {}",
+        other_bytes > 0 ? fmt::format(", of which other jobs hold {}", format_size(other_bytes)) : "",
+        protects_never_outputs(state, *job)         ? ", to keep two copies of the outputs with rerun=never"
+        : has_reserved_rollback_inputs(state, *job) ? ", to keep the outputs with rerun=never that a rollback may read"
+                                                    : "",
+        describe_shortage(state, *job));
   }
 }
 
@@ -439,8 +449,10 @@ bool resolve_shortage(State& state, bool may_fail) {
     if (apply_step(state, jobs, delete_rewritten_outputs) || (may_risk && apply_step(state, jobs, risk_never_outputs)))
       return true;
     if (apply_step(state, jobs, undercut_hints)) return true;
-    if (std::ranges::any_of(jobs, [&](const Job* job) { return protects_never_outputs(state, *job); }))
-      std::erase_if(blocked_jobs, std::not_fn(is_hopeless));
+    const auto keeps_never_outputs = [&](const Job* job) {
+      return protects_never_outputs(state, *job) || has_reserved_rollback_inputs(state, *job);
+    };
+    if (std::ranges::any_of(jobs, keeps_never_outputs)) std::erase_if(blocked_jobs, std::not_fn(is_hopeless));
   } else {
     if (!awaits_collector && !has_other_unfinished_holder(state, jobs) && apply_step(state, jobs, undercut_hints))
       return true;
