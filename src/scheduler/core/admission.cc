@@ -21,9 +21,11 @@ int64_t get_job_need_bytes(Job& job) {
 
 // Returns the further space that other jobs must leave to a started job. They may need a whole disk, so they must not
 // rely on its estimates.
-int64_t get_promised_bytes(const AdmissionState& admission, const DiskBooking& booking) {
+int64_t get_promised_bytes(const AdmissionState& admission, const Job& job) {
+  const DiskBooking& booking = job.booking;
+  const bool has_estimates = booking.has_unhinted_task && job.counts.open_task_count > 0;
   return std::max(booking.listed_need_bytes,
-                  booking.has_unhinted_task ? admission.largest_disk_bytes / 2 - booking.in_order_bytes : 0);
+                  has_estimates ? admission.largest_disk_bytes / 2 - booking.in_order_bytes : 0);
 }
 
 // Whether every job can finish if `task` adds `bytes` to `held_bytes`.
@@ -44,9 +46,9 @@ bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held
   bool is_first = true;
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
     if (id == job.get_id() || need_bytes + bytes <= free_bytes) break;
-    const DiskBooking& other = state.live_jobs.at(id)->booking;
+    const Job& other = *state.live_jobs.at(id);
     if (get_promised_bytes(admission, other) + bytes > free_bytes) return false;
-    free_bytes += other.held_bytes;
+    free_bytes += other.booking.held_bytes;
     is_first = false;
   }
   // Later tasks would have found these bytes allocated anyway.
@@ -216,9 +218,9 @@ bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t s
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
     if (need_bytes <= free_bytes) break;
     if (id == held_job.get_id()) continue;
-    const DiskBooking& other = state.live_jobs.at(id)->booking;
+    const Job& other = *state.live_jobs.at(id);
     if (get_promised_bytes(admission, other) + stored_bytes > free_bytes) return false;
-    free_bytes += get_required_bytes(other);
+    free_bytes += get_required_bytes(other.booking);
   }
   return need_bytes <= free_bytes;
 }

@@ -46,6 +46,7 @@ bool holds_space_during_delay(const Job* job) { return job->delayed_task_count >
 struct StallRules {
   bool may_overcommit = false;       // A task may start with less than its estimate.
   bool may_force = false;            // Any task may start without admission.
+  bool awaits_collector = false;     // Only uncollected results rule out `may_force`.
   std::optional<TimeUs> timeout_us;  // After this long, jobs may give up copies.
   bool may_fail = false;             // After `timeout_us`, a job may also fail.
   // After this long, jobs may mirror although a worker is absent.
@@ -81,9 +82,10 @@ StallRules get_stall_rules(const State& state) {
     if (job->collectable_results.empty()) continue;
     if (job->has_collector(state.now)) return {};
     rules.may_force = false;
+    rules.awaits_collector = true;
   }
   if (std::ranges::any_of(state.missing_objects, [&](const auto& entry) { return entry.second > state.now; }))
-    rules.may_force = is_stable = false;
+    rules.may_force = rules.awaits_collector = is_stable = false;
   if (!is_stable) rules.timeout_us.reset();
   rules.mirroring_timeout_us = rules.timeout_us;
   if (has_absent_worker(state) && waited_us <= timeout_us) rules.timeout_us.reset();
@@ -136,7 +138,13 @@ void add_candidates(State& state, const Job& job, TaskIndex task) {
 // The estimates of admission may be wrong, so tasks that it refuses are candidates too, as far as `rules` allow.
 void list_candidates(State& state, const StallRules& rules) {
   std::vector<Job*> jobs = list_stalled_jobs(state);
-  const auto started_count = std::ranges::count_if(jobs, [](const Job* job) { return job->booking.held_bytes > 0; });
+  // Uncollected results are no reason to keep space free for a job that waits for a larger worker.
+  const auto is_started = [&](const Job* job) {
+    const TaskIndex front = get_front_task(*job);
+    const bool lacks_worker = job->tasks[front].is_ready && !fits_any_worker(state, *job, front);
+    return job->booking.held_bytes > 0 && !(rules.awaits_collector && lacks_worker);
+  };
+  const auto started_count = std::ranges::count_if(jobs, is_started);
   bool ignores_admission = rules.may_force;
   // A job that waits for a retry delay keeps the space that admission has booked for it.
   ignores_admission &= std::ranges::none_of(jobs, holds_space_during_delay);
@@ -154,7 +162,7 @@ void list_candidates(State& state, const StallRules& rules) {
     // A job with hints keeps its order while another job holds space, because that job may fail and release it.
     const bool keeps_order = !job->booking.has_unhinted_task && job->booking.held_bytes < state.admission.held_bytes;
     // In its serial order, the only job that needs further space takes none that another could miss.
-    const bool is_alone = rules.may_overcommit && started_count == (job->booking.held_bytes > 0 ? 1 : 0);
+    const bool is_alone = rules.may_overcommit && started_count == (is_started(job) ? 1 : 0);
     size_t count = 0;
     for (uint32_t rank = job->booking.front_rank; rank < job->tasks.size(); ++rank) {
       const TaskIndex task = job->plan->task_order[rank];
