@@ -5,4 +5,7 @@
 - **Cause:** A worker that did not report after a scheduler restart counted as a possible holder for every job, also for later ones.
 - **Fix:** Its record has the first job that it cannot know. That also decides the waits for missing inputs and for rollbacks.
 - **Tests:** `UnrelatedAbsenceTest`, and `DeparturesTest.TakeoverAdoptsAnOutputThatAnAbsentWorkerMayHave` for the other side.
-- **Limit:** The journal has no locations, so a worker that left during the held job still counts for all of its outputs.
+- **Second fix:** A worker that left during the held job counted as a holder of all its outputs. The scheduler now remembers the
+  replicas that it had. Test: `TakeoverRunsTheProducerOfAnOutputThatTheAbsentWorkerLacks`.
+- **Limit:** The journal has no locations, so after a scheduler restart or a further takeover it again counts for all of them. Guessing
+  that it has none would run `rerun = "never"` tasks twice. The wrong guess costs one absence timeout and another resume.

@@ -15,6 +15,11 @@ JobId find_oldest_job_id(const Job& job) {
   return id;
 }
 
+bool may_have_job_replicas(const WorkerEntry& worker, const Job& job) {
+  return !worker.is_live() && worker.record.may_have_replicas() &&
+         find_oldest_job_id(job) < worker.record.first_unknown_job();
+}
+
 }  // namespace
 
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
@@ -31,7 +36,8 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained) 
   // The replicas of an unreachable worker are not listed.
   if (is_absent)
     state.absences[worker.index] = {get_absence_timeout(state.options),
-                                    worker.is_unreachable() ? 0 : worker.last_heard_at};
+                                    worker.is_unreachable() || is_unreported ? 0 : worker.last_heard_at,
+                                    worker.list_replicas()};
 }
 
 void record_location(State& state, const WorkerEntry& worker, uint64_t location_id) {
@@ -101,12 +107,21 @@ bool has_absent_holder(const State& state, const Job& job) {
   return find_oldest_absent_inventory(state, job).has_value();
 }
 
+bool may_have_absent_replica(const State& state, const Job& job, ObjectIndex object) {
+  return std::ranges::any_of(state.absences, [&](const auto& entry) {
+    const auto& [index, absence] = entry;
+    const WorkerEntry& worker = state.get_worker(index);
+    // The replicas of a worker that left before the job's takeover have the ids of an earlier job.
+    const bool is_listed = absence.inventory_at != 0 && job.get_id() < worker.record.first_unknown_job();
+    return may_have_job_replicas(worker, job) &&
+           (!is_listed || std::ranges::binary_search(absence.replicas, job.get_key(object)));
+  });
+}
+
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job) {
   std::optional<TimeUs> time;
   for (const auto& [index, absence] : state.absences) {
-    const WorkerEntry& worker = state.get_worker(index);
-    if (!worker.is_live() && worker.record.may_have_replicas() &&
-        find_oldest_job_id(job) < worker.record.first_unknown_job())
+    if (may_have_job_replicas(state.get_worker(index), job))
       time = std::min(time.value_or(absence.inventory_at), absence.inventory_at);
   }
   return time;

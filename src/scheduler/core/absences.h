@@ -25,6 +25,8 @@ std::vector<std::string> list_absent_workers(const State& state);
 bool has_absent_worker(const State& state);
 // Whether an absent worker may return with replicas of `job`, or of a job that it has taken over.
 bool has_absent_holder(const State& state, const Job& job);
+// Whether one of those workers may have `object`. Their replicas are known only until the scheduler restarts.
+bool may_have_absent_replica(const State& state, const Job& job, ObjectIndex object);
 // Returns the earliest Absence::inventory_at of those workers.
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job);
 // Whether an absent worker has a higher --disk-limit than every worker that keeps replicas.

@@ -109,8 +109,11 @@ class SourceFinder {
       return state_.is_source(holder) &&
              (download != nullptr ? download->source != kNone : holder.record.is_draining());
     };
+    const bool awaits_absent_worker = held_job_.objects[held_output].holders.empty()
+                                          ? may_have_absent_replica(state_, held_job_, held_output)
+                                          : has_absent_holder(state_, held_job_);
     return has_required_copies(state_, held_job_, held_output) ||
-           (has_absent_holder(state_, held_job_) && is_kept_for_takeover(held_job_, held_output)) ||
+           (awaits_absent_worker && is_kept_for_takeover(held_job_, held_output)) ||
            std::ranges::any_of(held_job_.objects[held_output].holders, has_pending_copy);
   }
 

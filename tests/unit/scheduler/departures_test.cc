@@ -165,6 +165,34 @@ TEST_F(DeparturesTest, TakeoverAdoptsAnOutputThatAnAbsentWorkerMayHave) {
   EXPECT_EQ(resume_job(), 1);
 }
 
+TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfAWorkerThatLeftInMidDrain) {
+  hold_job();
+  request_own_drain(1);
+  responsive_worker_ids_ = {};
+  scheduler_->handle_disconnect(1);
+  advance_time(kLeaseUs);
+  replace_first_worker(2);
+  EXPECT_EQ(resume_job(), 1);
+}
+
+TEST_F(DeparturesTest, TakeoverRunsTheProducerOfAnOutputThatTheAbsentWorkerLacks) {
+  hold_job();
+  // A replica of another job keeps the drain from completing.
+  submit_job(compile_job());
+  advance_time(kSecond);
+  send_attempt_succeeded(1, {2, 0, 1}, {1});
+  send_replica_lost(1, {1, 0, 1});
+  request_own_drain(1);
+  responsive_worker_ids_ = {};
+  scheduler_->handle_disconnect(1);
+  advance_time(kLeaseUs);
+  replace_first_worker(2);
+  submit_job(add_takeover(*compile_job(), {.token = "0"}).value());
+  advance_time(4 * kLeaseUs);
+  EXPECT_EQ(query_status(1).job_status().state(), "failed");
+  EXPECT_EQ(query_status(3).job_status().adopted_task_count(), 0);
+}
+
 class UnrelatedAbsenceTest : public DeparturesTest {
  protected:
   // Worker 9 becomes absent before the first job.
