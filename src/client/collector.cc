@@ -270,7 +270,8 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
   CheckRecorder check_recorder(client, binding.job, *binding.claim, has_kept_results);
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
   HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
-  if (status.state() == "finished" && status.rerun_count() + status.adopted_task_count() > 0)
+  if ((status.state() == "finished" && status.rerun_count() + status.adopted_task_count() > 0) ||
+      (status.state() == "failed" && status.rerun_count() > 0))
     HANDOFF_RETURN_IF_ERROR(renew_rerun_records(client, binding.job, **directory));
   HANDOFF_RETURN_IF_ERROR(check_recorder.finish_recording());
   for (const auto& [path, stamp] : (*directory)->take_install_stamps()) (*verified)[path] = stamp;

@@ -64,6 +64,27 @@ def test_result_that_a_rollback_repeats_stays_current(start_cluster, results, tm
     assert list_remaining_tasks(cluster, command) == ""
 
 
+def test_result_that_a_rollback_repeats_stays_current_in_a_failed_job(start_cluster, results, tmp_path):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "2s"])
+    text = ROLLBACK_JOB.replace("RERUN_MODE", "consistent").replace('hold_on_failure = "1h"', "")
+    text += '[tasks.last]\ninputs = "call/vcf"\noutputs = "x"\nresults = "x"\nretries = 0\ncommand = "false"\n'
+    job = cluster.write_job(text.replace("ROOT", str(tmp_path)).replace("WAIT", make_wait_command(tmp_path / "gate")))
+    command = ["run", job, "--results", results, "--resume"]
+    starts = tmp_path / "starts"
+    starts.touch()
+    client = cluster.spawn("run", *command)
+    wait_until(lambda: starts.read_text() and cluster.get_status(1)["delivered_result_count"] == 2)
+    (worker,) = cluster.workers.values()
+    worker.kill()
+    cluster.start_worker()
+    wait_until(lambda: cluster.get_status(1)["rerun_count"] == 2)
+    (tmp_path / "gate").touch()
+    assert client.wait(TIMEOUT_SECONDS) == 1
+    files = read_tree(results)
+    assert files["align/bam"] == files["call/vcf"]
+    assert [line.split(":")[0] for line in list_remaining_tasks(cluster, command).splitlines()] == ["last"]
+
+
 @pytest.fixture
 def blocked_resume(cluster, results, tmp_path):
     """Returns the command and the process of a resume that keeps align/bam, and whose task waits for the gate."""

@@ -77,6 +77,7 @@ void add_result_hashes(const Job& job, pb::JobTotals* totals) {
   const std::vector<bool> has_rerun =
       job.counts.rerun_count > 0 ? find_rerun_descendants(job) : std::vector<bool>(job.tasks.size());
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    if (!job.is_upload(task) && !has_current_commit(job, task)) continue;
     // Such a rerun may have kept the delivered results, whose checksums the rows then no longer have.
     const bool is_equivalent_rerun =
         job.graph->get_settings(task).rerun == RerunMode::kEquivalent && job.get_row(task).rerun_count > 0;
@@ -198,7 +199,9 @@ void list_deliveries(const Job& job, pb::ClientReply* reply) {
 
 void record_final_digests(State& state, Job& job, bool is_finished) {
   pb::JobTotals& totals = state.change_totals(job);
-  if (is_finished) add_result_hashes(job, &totals);
+  // The results of a job that fails in mid-rollback, or without reproducing an output, may mix versions.
+  const bool is_consistent = job.counts.stale_task_count == 0 && totals.unreproduced_fingerprints().empty();
+  if (is_finished || (job.counts.rerun_count > 0 && is_consistent)) add_result_hashes(job, &totals);
   if (!job.graph->get_checks().empty() || has_renewable_results(totals)) {
     for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
       const bool is_current = has_current_commit(job, task);
