@@ -8,3 +8,7 @@
   any task that starts ahead of the order may fill the space that an earlier one needs. The scheduler can then discard it before
   it is saved, delete it after that, which breaks promise 3, or fail the job. The only way to avoid all three is to run one such
   task at a time. A `disk` hint avoids the discard.
+- **Kills within a reservation:** The worker kills an attempt within its reservation only if the disk is over its limit and no running
+  attempt exceeds its own. With a hint, no overrun may take the reserved space, so that takes an
+  [input copy on a lone attempt](bug-input-copy-takes-space-of-hint.md). Without a hint the reservation is a guess, and a finished
+  attempt may keep outputs in that space. Protecting the guess would discard the finished attempt instead of a running one.

@@ -20,3 +20,6 @@
 - **What cannot be fixed:** If the other job's needed last copies leave too little space, one of two promises must give way:
   that the job finishes, or that needed data is never deleted. The same holds for the second copy of a `rerun = "never"`
   output. So the job waits, with a note.
+- **These are waits, not deadlocks:** Each ends when the other job gets its worker or its client, or is cancelled, and none of those
+  depends on the waiting job. In `oversized_task_hangs_beside_small_output` the task has been killed at 98% of the disk, exactly as one of
+  99% would be, which has to finish. Only an attempt on the empty disk tells them apart, and that needs the other job's last copy deleted.

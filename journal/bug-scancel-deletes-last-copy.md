@@ -1,0 +1,19 @@
+# The Slurm script deletes last copies when its allocation ends (open)
+
+- **Found by:** A review and a tester (models). `tests/known_bugs/documented/scancel_deletes_last_copy.py` shows it.
+- **Symptom:** After `scancel` or at the time limit, the script removes the worker's directory with the last copies that no peer took.
+- **Done:** The worker drains for half of `KillWait`, last copies first and irreplaceable ones before the others.
+  [An idle worker stays](bug-idle-timeout-deletes-last-copies.md) while it has last copies.
+- **Fixed:** In an allocation without a time limit, an idle worker exited during a long outage of the scheduler, and the script deleted
+  its replicas. The script now always passes `--time-limit`, with which the worker stays. Such an allocation then needs `scancel` if the
+  scheduler never returns. Test: `test_worker_of_an_unlimited_allocation_has_a_time_limit`, with `IdleTimeoutTest`.
+- **Why the rest has no fix:** Slurm kills every process after `KillWait`, whatever the script does. If no peer has taken the bytes by
+  then, they can be only in these locations:
+
+| Location | Why not |
+|---|---|
+| The node's disk | No process is left to serve or delete them, and the user may never get that node again. Every `scancel` of all workers would leave whole disks of data behind, against promise 4 |
+| The scheduler or a shared file system | Promise 6 rules both out, and `KillWait` bounds that transfer too |
+| The client | An attached one already collects during the drain. In the script none is attached |
+
+Recomputable outputs run again. For the others, the job reports the loss and names the object.
