@@ -18,8 +18,9 @@ def start_job(start_cluster):
         cluster.launchers["worker-1"] = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"]
         process = cluster.start_worker(*worker_arguments).process
         filler = Path(f"/proc/{process.pid}/root{disk}/filler")
+        wait_until(lambda: min(worker["disk_limit_bytes"] for worker in cluster.get_json("workers")) < 10_000_000)
         keys = {"outputs": ["x"], "resources": {"first": 1}}
-        producer = {"name": "produce", "command": "head -c 20MB /dev/zero > out/x", "rerun": "never", **keys}
+        producer = {"name": "produce", "command": "head -c 20MB /dev/urandom > out/x", "rerun": "never", **keys}
         consumer = {"name": "consume", "command": "touch out/x", "inputs": ["produce/x"], **keys}
         return cluster, cluster.submit([producer, consumer]), filler
 
