@@ -82,6 +82,19 @@ def test_worker_options_override_the_allocation(start_allocation):
     assert (worker["cpus"], worker["memory_bytes"]) == (3, 1 << 30)
 
 
+def test_tasks_get_the_exported_variables_unchanged(start_allocation, tmp_path):
+    cluster, start = start_allocation
+    script = (REPOSITORY / "packaging/slurm/handoff-worker.sbatch").read_text()
+    assignments = {f"{name}=exported" for name in re.findall(r"\b[a-z][a-z_]*\b", script)} | {"prefix=exported"}
+    start("env", "SHELLOPTS=pipefail", *assignments)
+    job = cluster.write_job([{"name": "t", "command": ["env", "-0"], "keep_logs": True}])
+    cluster.run("run", job, "--results", tmp_path / "results")
+    environment = set((tmp_path / "results/t/stdout.log").read_text().split("\0"))
+    assert assignments - environment == set()
+    assert "SHELLOPTS=braceexpand:hashall:interactive-comments:pipefail" in environment
+    assert not any(assignment.startswith("_handoff_") for assignment in environment)
+
+
 @pytest.mark.skipif(subprocess.run(["unshare", "--mount", "true"]).returncode != 0, reason="needs a mount namespace")
 def test_files_behind_a_mount_survive_the_cleanup(start_allocation, tmp_path):
     cluster, start = start_allocation
