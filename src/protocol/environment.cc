@@ -39,7 +39,8 @@ std::string resolve_search_path(std::string_view value) {
 
 }  // namespace
 
-EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::string_view>& assignments) {
+EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::string_view>& assignments,
+                                                        bool resolves_search_paths) {
   std::map<std::string, std::string_view> values;
   for (const std::string_view assignment : assignments) {
     if (const size_t separator = assignment.find('='); separator != assignment.npos)
@@ -47,7 +48,9 @@ EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::s
   }
   EnvironmentDigests environment;
   environment.is_known_ = true;
-  for (const auto& [name, value] : values) {
+  for (const auto& [name, original_value] : values) {
+    const std::string value = resolves_search_paths && is_search_path(name) ? resolve_search_path(original_value)
+                                                                            : std::string(original_value);
     if (is_search_path(name) ? value.empty() : is_exempt_variable(name)) continue;
     std::string printable_name = name;
     std::ranges::replace_if(
@@ -60,13 +63,9 @@ EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::s
 }
 
 EnvironmentDigests EnvironmentDigests::hash_own_environment() {
-  std::vector<std::string> assignments;
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    std::string& assignment = assignments.emplace_back(*variable);
-    if (const size_t size = assignment.find('='); size != assignment.npos && is_search_path(assignment.substr(0, size)))
-      assignment = assignment.substr(0, size + 1) + resolve_search_path(assignment.substr(size + 1));
-  }
-  return hash_assignments({assignments.begin(), assignments.end()});
+  std::vector<std::string_view> assignments;
+  for (char** variable = environ; *variable != nullptr; ++variable) assignments.emplace_back(*variable);
+  return hash_assignments(assignments, /*resolves_search_paths=*/true);
 }
 
 EnvironmentDigests EnvironmentDigests::parse_text(std::string_view text) {

@@ -14,8 +14,9 @@ namespace handoff {
 class EnvironmentDigests {
  public:
   // Takes the NAME=VALUE `assignments` of one worker, and leaves out the exempt variables except PATH and
-  // LD_LIBRARY_PATH.
-  static EnvironmentDigests hash_assignments(const std::vector<std::string_view>& assignments);
+  // LD_LIBRARY_PATH. With `resolves_search_paths`, those two count by the real paths of their directories.
+  static EnvironmentDigests hash_assignments(const std::vector<std::string_view>& assignments,
+                                             bool resolves_search_paths = false);
   static EnvironmentDigests hash_own_environment();
   // The inverse of format_text. Skips malformed digests.
   static EnvironmentDigests parse_text(std::string_view text);

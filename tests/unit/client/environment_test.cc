@@ -49,6 +49,15 @@ TEST(EnvironmentDigestsTest, ComparesSearchPathsUnlessRecordLacksThem) {
   EXPECT_TRUE(earlier.list_changes(present).empty());
 }
 
+TEST(EnvironmentDigestsTest, InstallationThatRelease030ExemptedIsFoundInUnresolvedPath) {
+  // /proc/self/root is a symbolic link to /.
+  const EnvironmentDigests present = EnvironmentDigests::hash_assignments(
+      {"TOOL_HOME=/proc/self/root/usr", "OTHER_HOME=/usr", "PATH=/proc/self/root/usr/bin"},
+      /*resolves_search_paths=*/true);
+  EXPECT_EQ(EnvironmentDigests::parse_text("-").list_changes(present), std::set<std::string>({"OTHER_HOME"}));
+  EXPECT_FALSE(EnvironmentDigests::hash_assignments({"PATH=/usr/bin"}).list_changes(present).contains("PATH"));
+}
+
 TEST(EnvironmentDigestsTest, ComparesRecordOfRelease030OnlyInVariablesThatItCovered) {
   const EnvironmentDigests present = EnvironmentDigests::parse_text(
       EnvironmentDigests::hash_assignments({"STY=1", "WINDOW=5", "PYTHONPATH=/a", "PATH=/opt/x/bin", "X_HOME=/opt/x",
