@@ -163,7 +163,8 @@ void ReplicaStore::run_effect(const worker::RenameReplica& effect) {
 
 void ReplicaStore::run_effect(const worker::VerifyReplica& effect) {
   const auto entry = disk_.files.find(effect.id);
-  if (entry != disk_.files.end() && !entry->second.is_corrupt) return;
+  // Like the real store, it does not judge an id that it does not know yet, such as that of a pending rename.
+  if (entry == disk_.files.end() || !entry->second.is_corrupt) return;
   host_.process->schedule_action(host_.machine.draw_disk_duration(kMillisecond), [this, effect] {
     host_.deliver_event(worker::ReplicaCorrupt{effect.id, effect.token});
   });
