@@ -219,7 +219,7 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
     if (!orphans.members.empty() && information.si_code == CLD_EXITED && information.si_status == 0) {
       wait_for_background();
     }
-    ::kill(-leader, SIGKILL);
+    ::kill(-handle.leader_, SIGKILL);
     orphans = kill_orphans(handle, std::move(orphans));
     if (!has_leader_exited) orphans.members.push_back(leader);
     has_other_orphans = orphans.has_unknown_processes || !orphans.members.empty();
@@ -253,13 +253,24 @@ ProcessLauncher::Orphans ProcessLauncher::kill_orphans(const ProcessHandle& hand
   return orphans;
 }
 
-void ProcessLauncher::reap_leader(const ProcessHandle& handle) {
+void ProcessLauncher::reap_leader(ProcessHandle& handle) {
   const std::vector<pid_t> members = collect_orphans_of(&handle).members;
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_, handle.mutex_);
   Run& run = get_run(handle);
-  const auto member = std::ranges::find(members, handle.leader_.load(), ::getsid);
-  if ((run.session_holder != 0 && !run.has_holder_exited) || member == members.end()) return;
+  if (run.session_holder != 0 && !run.has_holder_exited) return;
   const pid_t zombie = run.session_holder != 0 ? run.session_holder : handle.leader_.load();
+  auto member = std::ranges::find(members, handle.leader_.load(), ::getsid);
+  if (member == members.end()) {
+    // The tag shows that a process of the run has created the session.
+    const size_t slot_index = &run - runs_.data();
+    member = std::ranges::find_if(
+        members, [&](pid_t process) { return supervisor_.get_tags().find_slot(process) == slot_index; });
+    const pid_t session = member != members.end() ? ::getsid(*member) : -1;
+    if (session <= 0 || *member == zombie) return;
+    for (const FileDescriptor& socket : supervisor_.get_kill_sockets(slot_index))
+      ::fcntl(socket.get(), F_SETOWN, -session);
+    supervisor_.get_slots()[slot_index] = handle.leader_ = session;
+  }
   if (*member == zombie) return;  // Another thread has seen its exit since the scan.
   run.session_holder = *member;
   run.has_holder_exited = false;

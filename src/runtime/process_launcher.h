@@ -68,7 +68,7 @@ class ProcessHandle {
   std::mutex mutex_;  // Keeps the leader from being reaped, and its id reused, during a kill.
   std::condition_variable changed_;
   bool has_started_ = false;
-  std::atomic<pid_t> leader_ = 0;  // The id of the first process and of its session, or 0.
+  std::atomic<pid_t> leader_ = 0;  // The id of the first process and of its session, or 0. See reap_leader.
   std::atomic<bool> is_killed_ = false;
 };
 
@@ -92,8 +92,9 @@ class ProcessLauncher {
   bool has_orphans(const ProcessHandle& handle) { return !collect_orphans_of(&handle).members.empty(); }
 
   // Reaps the zombie that reserves the session's id, at first the leader, so that a helper such as `tail --pid $$`
-  // ends. Does nothing unless an orphan can reserve that id instead. Only during `wait_for_background`.
-  void reap_leader(const ProcessHandle& handle);
+  // ends. An orphan reserves that id instead, or if none is left in the session, that of its own session, which then
+  // counts as the run's. Only during `wait_for_background`.
+  void reap_leader(ProcessHandle& handle);
 
   // Returns the nonzero wait statuses of the run's orphans since the last call. Only during run_command.
   std::map<pid_t, int> take_orphan_statuses(const ProcessHandle& handle);

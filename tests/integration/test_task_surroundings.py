@@ -1,8 +1,9 @@
 """Waiting and `handoff put` work in unusual containers, shells and worker directories."""
 
 import sys
+from pathlib import Path
 
-from harness import read_tree
+from harness import read_tree, wait_until
 from test_background_processes import CONTAINER, get_exit, make_tasks
 from test_exit_codes import AFTER_EXIT
 from test_harmless_exit_codes import STARTED
@@ -46,6 +47,9 @@ def test_helper_that_waits_for_the_exit_of_its_shell_ends(start_cluster, results
         "tail": "echo a b > out/x; tail --pid $$ -f /dev/null &",
         "loop": f"echo a > out/x; ({wait}; echo b >> out/x) &",
         "sibling": f"({AFTER_EXIT}; echo a b > out/x) & tail --pid $! -f /dev/null & tail --pid $! -f /dev/null &",
+        "detached": f"({AFTER_EXIT}; echo a b > out/x) & setsid tail --pid $! -f /dev/null &",
+        "all-detached": f"setsid bash -c '{AFTER_EXIT}; echo a b > out/x' & setsid tail --pid $! -f /dev/null &",
+        "detached-shell": "echo a b > out/x; setsid tail --pid $$ -f /dev/null &",
         "chain": f"echo a > out/x; ({wait}; ({AFTER_EXIT}; sleep 1; echo b >> out/x) &) &",
     }
     cluster = start_cluster(worker_count=1, cpus=len(commands))
@@ -57,6 +61,21 @@ def test_helper_that_fails_after_the_exit_of_its_shell_fails_the_task(start_clus
     tasks = make_tasks({"t": "(while [ -e /proc/$$ ]; do sleep 0.1; done; exit 3) > out/x &"})
     cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
     assert "exited with code 3" in get_exit(cluster, "t")["message"]
+
+
+def test_detached_helper_is_still_judged_and_killed(start_cluster, tmp_path, results):
+    wait = "while [ -e /proc/$0 ]; do sleep 0.1; done"
+    commands = {
+        "failing": f"echo a > out/x; setsid sh -c '{wait}; exit 3' $$ &",
+        "endless": f"echo a > out/x; setsid sh -c '{wait}; echo $$ > {tmp_path}/id; exec sleep 600' $$ &",
+    }
+    cluster = start_cluster(worker_count=1)
+    job_id = cluster.submit(make_tasks(commands))
+    wait_until(lambda: cluster.get_tasks(job_id)["failing"]["state"] == "failed")
+    assert "exited with code 3" in get_exit(cluster, "failing")["message"]
+    process_id = int(wait_until(lambda: (tmp_path / "id").exists() and (tmp_path / "id").read_text()))
+    cluster.run("cancel", job_id)
+    wait_until(lambda: not Path(f"/proc/{process_id}").exists())
 
 
 def test_put_is_found_with_a_colon_in_the_worker_directory(start_cluster, results):
