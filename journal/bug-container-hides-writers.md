@@ -12,7 +12,7 @@ The tests are in `tests/integration/test_container_writers.py`.
 | Collect them in the inserted Bash | Bash cannot become a subreaper |
 | A pidfd for each process, from outside | Needs Linux 6.15, and Docker's processes are not the worker's descendants |
 | Run `handoff` in the container | The image does not have it, and a copy per sandbox is too large |
-| **A subreaper of 3 kB without a C library, in the working directory** | Chosen: `runtime/container_reaper` |
+| **A subreaper of 4 kB without a C library, in the working directory** | Chosen: `runtime/container_reaper` |
 
 It records each failed orphan with what `/proc` showed of it, and the worker decides. The first version looked at the descriptors only at
 the command's exit, and missed `(...) > out/x &` in the first run of its test: the subshell had not opened its file yet.
@@ -32,18 +32,33 @@ A tester, which is a model, found these.
 
 **Cost.** In a container, `2> >(grep ...)` without a match fails the task if another process writes an output after the command's exit.
 
+### Errors that the reaper could not see or report
+
+A tester, which is a model, found the first. The others are from reviews by models.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| With the machine's `/proc`, a failed writer was saved | The ids of `/proc` were not those of `wait4`, so the reaper inspected nothing | It translates them with `NSpid` |
+| The same without `/proc`, or after `>&-` | An orphan without a visible stdout passed for one that was exiting with the command | It must also have lost its address space |
+| The same with a read-only `.handoff` | The failed write of the record was ignored | The reaper tells the shell through its pipe, which fails the command |
+| Any reader of a pipe passed for the `grep` that the command named | The reaper did not look at programs | The orphan's tree must run `grep` and nothing else, as outside |
+
+**Cost.** Without `/proc` or a writable `.handoff`, the exit code of a `<(...)` or a `grep` that outlives the command fails the task.
+
 ## The command was a list
 
 **Cause.** The shell that waits was inserted only before a `command` string.
 
-**Fix.** It also precedes `bash ... -c SCRIPT` and `sh ... -c SCRIPT`.
+**Fix.** It also precedes every list whose first word is `bash` or `sh`, and marks the start of both.
 
 The first version looked only at the end of the arguments. A tester, which is a model, had the script inserted into
-`["tool", "--shell", "bash", "-c", "4"]` and `["xargs", "-I@", "sh", "-c", ...]`. Now the shell must be the first word after a `wrapper` string.
-The worker does not know where a `wrapper` list ends, so there the fix is undone (`wrapper_list_ends_before_writer`), and any list that
-ends with `bash -euo pipefail -c X` still passes for a string. Storing the wrapper's length in the graph and the TaskSpec would fix both.
+`["tool", "--shell", "bash", "-c", "4"]` and `["xargs", "-I@", "sh", "-c", ...]`. Now the graph and the TaskSpec have the wrapper's length,
+so the command's first word is known, also after a `wrapper` list. The digest of a job's definition leaves it out, which keeps the claims of 0.4.0 valid.
 
-**What stays open.** Any other list may be the arguments of an image's entry point or of a wrapper such as `python3`, and an inserted word
-would break those. From outside, the kernel's kill of the namespace looks the same with and without a writer. For the same reason nothing
-marks the start of such a list, so a tester, which is a model, had a task without outputs succeed under `wrapper = "source setup.sh"`.
-The scripts are `container_ends_before_writer` and `wrapper_skips_list_command`.
+**What stays open, because no rule can be right.** `["sort", "in/x"]` is a program after `bwrap ...`, and the arguments of a tool after
+`bwrap ... samtools` or `docker run IMAGE` with an entry point. A word that is inserted for the first breaks the second, and a search in `PATH`
+finds `sort` in both. A trial run of the wrapper with a probe would run that tool with wrong arguments.
+
+Nor does observation help. From outside, the kernel's kill of the namespace looks the same with and without a writer. And a wrapper that
+ignores its arguments and exits with 0 looks like an entry point that has checked them. Refusing all such lists would reject every
+image with an entry point. The scripts are `container_ends_before_writer` and `wrapper_skips_list_command`.

@@ -48,7 +48,8 @@ struct TaskTemplate {
   uint16_t has_wrapper = 0;
   // Version 2 of the stored format ends here.
   uint64_t background_timeout_ms = 0;  // 0: the default.
-  uint32_t kills_background = 0;
+  uint16_t kills_background = 0;
+  uint16_t wrapper_length = 0;              // As in TaskSpec. Always 0 in version 3.
   StringId output_patterns = kEmptyString;  // A list; see output_patterns.h.
 };
 

@@ -389,6 +389,7 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   spec->set_keep_logs(source.keep_logs);
   spec->set_copy_inputs(source.copy_inputs);
   spec->set_has_wrapper(source.has_wrapper);
+  spec->set_wrapper_length(source.wrapper_length);
   spec->set_kills_background(source.kills_background);
   spec->set_background_timeout_ms(source.background_timeout_ms);
   for (std::string_view list = data_.get_string(source.output_patterns); !list.empty();) {

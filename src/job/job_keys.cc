@@ -127,6 +127,8 @@ void parse_wrapper(const Value& value, std::string_view key, TaskKeys* keys) {
     append_element(key, &arguments);
   }
   keys->command.settings.has_wrapper = !arguments.empty();
+  const auto word_count = std::ranges::count(arguments, '\0');
+  keys->command.settings.wrapper_length = word_count <= UINT16_MAX ? word_count : 0;
   keys->command.arguments.insert(0, arguments);
 }
 

@@ -175,6 +175,7 @@ uint64_t hash_job_definition(const JobGraph& graph) {
   data.string_bytes.resize(data.string_offsets.back());
   data.external_files.clear();
   for (UploadRecord& upload : data.uploads) upload.modified_at_ns = 0;
+  for (TaskTemplate& task_template : data.templates) task_template.wrapper_length = 0;  // Release 0.4.0 lacks it.
   const size_t name_bytes = data.get_string(data.job.name).size();
   data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
   for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;

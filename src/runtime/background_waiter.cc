@@ -13,6 +13,7 @@
 #include "base/shortage.h"
 #include "base/units.h"
 #include "protocol/attempt_exit.h"
+#include "runtime/container_reaper/orphan_record.h"
 #include "runtime/machine_limits.h"
 #include "runtime/thread_state.h"
 
@@ -63,10 +64,6 @@ OrphanExit decode_wait_status(int wait_status) {
   const int exit_code = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 0;
   const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0);
   return {exit_code, signal_number > 0 && signal_number < NSIG ? signal_number : 0};
-}
-
-bool is_crash_signal(int signal_number) {
-  return std::set{SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
 }
 
 TaskError make_failed_orphan_error(const std::string& output, const std::string& processes, pid_t process,

@@ -39,9 +39,6 @@ struct OrphanExit {
 
 OrphanExit decode_wait_status(int wait_status);
 
-// Scripts send the other signals to the daemons that they no longer need.
-bool is_crash_signal(int signal_number);
-
 TaskError make_failed_orphan_error(const std::string& output, const std::string& processes, pid_t process,
                                    const OrphanExit& exit);
 TaskError make_background_timeout_error(const Sandbox& sandbox, const std::string& processes);

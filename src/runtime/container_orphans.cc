@@ -21,8 +21,6 @@ extern "C" const char handoff_reaper_begin[], handoff_reaper_end[];
 namespace handoff::worker {
 namespace {
 
-// A process that the command's last `kill` has signaled ends sooner.
-constexpr int64_t kMinUnintendedSignalMs = 2000;
 // A `>(...)` that ends sooner may not have had its pipe yet when the command exited.
 constexpr int64_t kMinStartedFilterMs = 1000;
 constexpr size_t kMaxRecordCount = 1 << 16;
@@ -55,11 +53,10 @@ bool is_harmless(const OrphanRecord& record, const pb::TaskSpec& spec, int64_t l
   const bool may_be_writer = record.writes_output || last_output_change_ns > record.command_exit_ns;
   const OrphanExit exit = decode_wait_status(record.wait_status);
   if (record.feeds_unread_pipe && !may_be_writer) return true;
-  if (exit.signal_number != 0) {
-    return !is_crash_signal(exit.signal_number) && (!record.writes_output || record.delay_ms < kMinUnintendedSignalMs);
-  }
-  if (!record.is_known) return true;
-  const bool may_be_grep = names_grep(spec) && (record.reads_pipe || record.delay_ms < kMinStartedFilterMs);
+  if (exit.signal_number != 0) return is_intended_signal(record, exit.signal_number);
+  if (record.was_exiting) return true;
+  const bool may_be_grep =
+      names_grep(spec) && !record.runs_other_program && (record.runs_grep || record.delay_ms < kMinStartedFilterMs);
   return !may_be_writer && may_be_grep && exit.exit_code == 1;
 }
 

@@ -24,7 +24,7 @@ constexpr int kTimeoutExitCode = 119;  // As in kWaitScript.
 //   $5      `background_timeout` in seconds, or 0 for background = "kill"
 //   $6      1 if the timeout is at least the command's run time
 //   $7...   the command
-constexpr char kStartScript[] = R"sh([[ -z $1 ]] || { echo > "$1" || echo > ".handoff/${1##*/}"; } 2>&- ||
+constexpr char kStartScript[] = R"sh([ -z "$1" ] || { echo > "$1" || echo > ".handoff/${1##*/}"; } 2>&- ||
   echo "handoff: the command starts without write access to $1" >&2
 )sh";
 
@@ -42,7 +42,8 @@ JAVA_TOOL_OPTIONS=${JAVA_TOOL_OPTIONS/"$3"/"${TMPDIR:-/tmp}"}
 // miss the child of a process that exits meanwhile, so the wait ends after two empty scans. Counting iterations leaves
 // out the time in which the task is frozen. An exported SHELLOPTS may have set -e and -u, which the command must keep,
 // and BASH_ENV may have set IFS.
-// The reaper is that of container_orphans.h. It is absent if the task has no outputs.
+// The reaper is that of container_orphans.h. It is absent if the task has no outputs, and writes a line to the pipe
+// if it cannot record a failed process.
 constexpr char kWaitScript[] = R"sh(if [[ $(readlink /proc/self/ns/pid 2>&-) == "$0" ]]; then
   [[ /proc/self/ns/mnt -ef $handoff_worker/ns/mnt && / -ef $handoff_worker/root ]] && { : > .handoff/same-mounts; } 2>&-
   exec "${@:7}"
@@ -73,11 +74,12 @@ handoff_wait() {
   IFS=$' \t\n'
   TMOUT=0 read -r exit_code || { echo "handoff: the shell that waits for the command was killed" >&2; return 1; }
   ((exit_code == 0)) || return "$exit_code"
+  failure=
   remaining_seconds=$(($2 && SECONDS > $1 ? SECONDS : $1))
   handoff_read_tag /proc/self 2>&- && own_tag=$tag
   while ! read -t 0 || handoff_find_processes || handoff_find_processes; do
     if ((remaining_seconds-- > 0)); then
-      read -t 0 && sleep 1 || read -rt 1
+      read -t 0 && sleep 1 || { read -rt 1 line; failure+=$line; }
       handoff_find_processes || { read -t 0 && continue; }
       { printf %s "${names:-processes that the container does not list}" > .handoff/background; } 2>&-
     else
@@ -85,46 +87,48 @@ handoff_wait() {
       return 119
     fi
   done
-  return 0
+  read -r line
+  [[ $failure$line ]] || return 0
+  echo "handoff: an output may be incomplete: a background process failed after the command had exited with code 0." \
+    'If that is harmless, append `|| true` to its command' >&2
+  return 1
 }
 handoff_command=("${@:7}")
 { .handoff/reaper; } 2>&- && handoff_command=(.handoff/reaper "$(type -P "$7")" "${@:7}")
 { { "${handoff_command[@]}" 199>&1 >&198 198>&- && echo 0 || echo $?; } | handoff_wait "$5" "$6"; } 198>&1)sh";
 
 // Precedes the Bash scripts for a command of sh, whose image need not have Bash. $0 is their text.
-constexpr char kBashSearchScript[] = R"sh(command -v bash > /dev/null && exec bash -c "$0" "$@"; shift 7; exec "$@")sh";
+std::string format_bash_search_script() {
+  return std::string(R"sh(command -v bash > /dev/null && exec bash -c "$0" "$@"; shift; )sh") + kStartScript +
+         R"sh(shift 6; exec "$@")sh";
+}
 
-// Returns the index of the shell of a `command` string, or of a list such as `sh -c SCRIPT` after a `wrapper` string.
-// Nothing is inserted into any other list, because that may be the arguments of a tool or of an image's entry point.
-std::optional<size_t> find_shell_index(const std::vector<const char*>& arguments) {
-  // These precede each string, as in job_keys.cc. That of a wrapper is followed by "wrapper".
-  constexpr auto kShellWords = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
-  constexpr size_t kWrapperLength = kShellWords.size() + 2;
-  if (arguments.size() < kWrapperLength) return std::nullopt;
-  if (!std::equal(kShellWords.begin(), kShellWords.end(), arguments.begin()) ||
-      std::string_view(arguments[kWrapperLength - 1]) != "wrapper") {
-    // The end of a `wrapper` list is unknown.
+// Returns the index of the command's first word if that is bash or sh, as for every `command` string. Nothing is
+// inserted before any other list, because that may be the arguments of a tool or of an image's entry point.
+std::optional<size_t> find_shell_index(const std::vector<const char*>& arguments, size_t wrapper_length) {
+  if (wrapper_length == 0) {
+    // In the graph of an earlier release, only the words that job_keys.cc puts before a string show its start.
+    constexpr auto kShellWords = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
+    if (arguments.size() <= kShellWords.size() + 1) return std::nullopt;
     const size_t start = arguments.size() - kShellWords.size() - 1;
     return std::equal(kShellWords.begin(), kShellWords.end(), &arguments[start]) ? std::optional(start) : std::nullopt;
   }
-  size_t index = arguments.size() - 2;
-  const auto is_option = [&](std::string_view word) { return word.starts_with('-') || word == "pipefail"; };
-  if (const std::string_view last = arguments[index]; !is_option(last) || !last.ends_with('c')) return std::nullopt;
-  while (index > 1 && is_option(arguments[index])) --index;
-  const std::filesystem::path program = std::filesystem::path(arguments[index]).filename();
-  return index == kWrapperLength && (program == "bash" || program == "sh") ? std::optional(index) : std::nullopt;
+  if (wrapper_length >= arguments.size()) return std::nullopt;
+  const std::filesystem::path program = std::filesystem::path(arguments[wrapper_length]).filename();
+  return program == "bash" || program == "sh" ? std::optional(wrapper_length) : std::nullopt;
 }
 
 }  // namespace
 
 absl::Status ContainerShell::insert_shell(std::vector<const char*>* arguments) {
   const pb::TaskSpec& spec = sandbox_.get_spec();
-  const std::optional<size_t> shell_index = spec.has_wrapper() ? find_shell_index(*arguments) : std::nullopt;
+  const std::optional<size_t> shell_index =
+      spec.has_wrapper() ? find_shell_index(*arguments, spec.wrapper_length()) : std::nullopt;
   if (!shell_index) return absl::OkStatus();
   auto shell = arguments->begin() + *shell_index;
   const bool is_bash = std::string_view(*shell).ends_with("bash");
   // A task with outputs fails anyway if its command does not run.
-  if (sandbox_.get_declared_output_count() == 0 && is_bash) {
+  if (sandbox_.get_declared_output_count() == 0) {
     start_marker_path_ = sandbox_.get_auxiliary_directory() + "/started";
     HANDOFF_RETURN_IF_ERROR(open_file(start_marker_path_, O_WRONLY | O_CREAT | O_TRUNC, kUserFileMode).status());
   }
@@ -142,7 +146,7 @@ absl::Status ContainerShell::insert_shell(std::vector<const char*>* arguments) {
                       sandbox_.short_temporary_directory,
                       std::to_string(timeout_us / kSecond + (timeout_us % kSecond != 0 ? 1 : 0)),
                       spec.background_timeout_ms() == 0 ? "1" : "0"};
-  if (!is_bash) shell_arguments_.insert(shell_arguments_.begin() + 2, kBashSearchScript);
+  if (!is_bash) shell_arguments_.insert(shell_arguments_.begin() + 2, format_bash_search_script());
   for (const std::string& argument : shell_arguments_) shell = arguments->insert(shell, argument.c_str()) + 1;
   return absl::OkStatus();
 }

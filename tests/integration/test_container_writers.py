@@ -6,8 +6,15 @@ from test_background_processes import CONTAINER, SURVIVING_CONTAINER, get_exit, 
 from test_exit_codes import AFTER_EXIT
 from test_harmless_exit_codes import HELPER, LATE_READER, STARTED, WAITED_HELPER
 
+HOST_PROC_CONTAINER = CONTAINER.replace(" --proc /proc", "")
+# Unlike AFTER_EXIT, it opens no pipe, which could become the closed stdout.
+AFTER_CONTAINER_EXIT = "until [ -s .handoff/background ]; do sleep 0.1; done"
+FAILING_FILTER = "sh -c 'touch started; cat; exit 1'"
 
-@pytest.mark.parametrize("wrapper", [CONTAINER, SURVIVING_CONTAINER], ids=["killing", "surviving"])
+
+@pytest.mark.parametrize(
+    "wrapper", [CONTAINER, SURVIVING_CONTAINER, HOST_PROC_CONTAINER], ids=["killing", "surviving", "host-proc"]
+)
 def test_failed_writer_fails_the_attempt(start_cluster, results, wrapper):
     commands = {
         "crashed": f"(echo a; {AFTER_EXIT}; kill -SEGV $BASHPID) > out/x &",
@@ -19,6 +26,8 @@ def test_failed_writer_fails_the_attempt(start_cluster, results, wrapper):
         "beside-grep": f"echo a | grep a > >(cat; {AFTER_EXIT}; echo a > out/x; exit 1)",
         "unread-pipe": f"head -1 <(echo 1; {AFTER_EXIT}; echo a > out/x; exit 3)",
         "late-reader": f"echo a > out/x; {LATE_READER}",
+        "other-filter": f"echo a | grep a > out/x; exec 3> >({FAILING_FILTER}); {STARTED}; ({AFTER_EXIT}) &",
+        "closed-stdout": f"echo a > out/x; (touch started; {AFTER_CONTAINER_EXIT}; exit 3) >&- & {STARTED}",
     }
     cluster = start_cluster(worker_count=1, cpus=len(commands))
     cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results, exit_code=1)
@@ -27,17 +36,38 @@ def test_failed_writer_fails_the_attempt(start_cluster, results, wrapper):
         assert "may be incomplete" in get_exit(cluster, name)["message"], name
 
 
-def test_harmless_errors_fail_no_task(start_cluster, results):
+@pytest.mark.parametrize("wrapper", [CONTAINER, HOST_PROC_CONTAINER], ids=["own-proc", "host-proc"])
+def test_harmless_errors_fail_no_task(start_cluster, results, wrapper):
     commands = {
         "killed-helper": f"{WAITED_HELPER} & {STARTED}; kill $!; wait $! || true",
         "killed": f"(touch started; exec sleep 600) & {STARTED}; kill $!",
         "producer": f"head -1 <(echo 1; {AFTER_EXIT}; exit 3)",
-        "grep": f"exec 2> >(touch started; grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
+        "grep": f"exec 2> >(: > started; grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
     }
     commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
     cluster = start_cluster(worker_count=1, cpus=len(commands))
-    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=CONTAINER)), "--results", results)
+    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results)
     assert read_tree(results) == {f"{name}/x": "a\n" for name in commands}
+
+
+@pytest.mark.parametrize(
+    "wrapper",
+    [CONTAINER.replace("--proc", "--tmpfs"), f'{CONTAINER} --ro-bind "$PWD/.handoff/orphans" "$PWD/.handoff/orphans"'],
+    ids=["without-proc", "read-only-records"],
+)
+def test_restricted_container_hides_no_failed_writer(start_cluster, results, wrapper):
+    commands = {
+        "good": f"(echo a; {AFTER_EXIT}) > out/x &",
+        "producer": f"echo a > out/x; mkfifo lines; (exec > lines; {AFTER_EXIT}; kill -PIPE $BASHPID) & : < lines",
+        "bad": f"(echo a; {AFTER_EXIT}; exit 3) > out/x &",
+    }
+    if "--tmpfs" in wrapper:
+        del commands["producer"]  # Without /proc, its signal counts if a loaded machine delays it by 2 s.
+    cluster = start_cluster(worker_count=1, cpus=len(commands))
+    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results, exit_code=1)
+    assert read_tree(results) == {f"{name}/x": "a\n" for name in commands.keys() - {"bad"}}
+    attempt_exit = get_exit(cluster, "bad")
+    assert "may be incomplete" in attempt_exit["message"] + attempt_exit["stderr_tail"]
 
 
 def test_wrapper_may_ignore_sigchld(start_cluster, results):
@@ -49,26 +79,48 @@ def test_wrapper_may_ignore_sigchld(start_cluster, results):
     assert "exited with code 3" in get_exit(cluster, "bad")["message"]
 
 
-def test_container_of_a_shell_list_waits_for_its_writer(start_cluster, results):
+@pytest.mark.parametrize("wrapper", [CONTAINER, CONTAINER.split()], ids=["string", "list"])
+def test_container_of_a_shell_list_waits_for_its_writer(start_cluster, tmp_path, results, wrapper):
     script = f"echo a > out/x; ({AFTER_EXIT}; echo b >> out/x) &"
     commands = {"bash": ["bash", "-c", script], "sh": ["/bin/sh", "-e", "-c", script]}
-    tasks = make_tasks(commands, wrapper=CONTAINER)
+    (tmp_path / "write.sh").write_text(script)
+    commands["file"] = ["bash", str(tmp_path / "write.sh")]
+    tasks = make_tasks(commands, wrapper=wrapper)
     tasks += make_tasks({"without-bash": ["/bin/sh", "-c", "echo $0 > out/x"]}, wrapper=f"{CONTAINER} env PATH=/absent")
     cluster = start_cluster(worker_count=1, cpus=len(tasks))
     cluster.run("run", cluster.write_job(tasks), "--results", results)
-    assert read_tree(results) == {"bash/x": "a\nb\n", "sh/x": "a\nb\n", "without-bash/x": "/bin/sh\n"}
+    assert read_tree(results) == {f"{name}/x": "a\nb\n" for name in commands} | {"without-bash/x": "/bin/sh\n"}
+
+
+def test_wrapper_that_skips_a_shell_list_fails_the_task(start_cluster, results):
+    wrappers = {"string": "source /dev/null", "list": ["true"], "runs": ["nice"], "without-bash": "env PATH=/absent"}
+    tasks = [
+        {"name": name, "wrapper": wrapper, "command": ["/bin/sh", "-c", "true"], "retries": 0}
+        for name, wrapper in wrappers.items()
+    ]
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert {name for name, task in cluster.get_tasks(1).items() if task["state"] == "failed"} == {"string", "list"}
+    assert "without running the command" in get_exit(cluster, "list")["message"]
 
 
 @pytest.mark.parametrize("wrapper", ["nice", ["nice", "-n", "1"]], ids=["string", "list"])
 def test_shell_among_the_arguments_of_a_tool_is_passed_unchanged(start_cluster, tmp_path, results, wrapper):
     (tmp_path / "names").write_text("a\n")
+    (tmp_path / "tool").write_text('#!/bin/sh\necho "$@" > out/x\n')
+    (tmp_path / "tool").chmod(0o755)
     commands = {
         "tool": ["sh", "-c", 'echo "$@" > out/x', "tool", "--shell", "bash", "-c", "4"],
+        "shell-words": [str(tmp_path / "tool"), "bash", "-euo", "pipefail", "-c", "4"],
         "xargs": ["xargs", "-a", str(tmp_path / "names"), "-I@", "sh", "-c", "echo @ > out/x"],
     }
     cluster = start_cluster(worker_count=1)
     cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results)
-    assert read_tree(results) == {"tool/x": "--shell bash -c 4\n", "xargs/x": "a\n"}
+    assert read_tree(results) == {
+        "tool/x": "--shell bash -c 4\n",
+        "shell-words/x": "bash -euo pipefail -c 4\n",
+        "xargs/x": "a\n",
+    }
 
 
 def test_container_waits_for_its_writer_if_the_wrapper_is_a_list(start_cluster, results):

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <cerrno>
 #include <csignal>
 #include <cstddef>
 #include <ctime>
@@ -53,6 +54,11 @@ long make_call(long number, First first = 0, Second second = 0, Third third = 0,
   while (true) make_call(SYS_exit_group, exit_code);
 }
 
+bool starts_with(const char* text, const char* prefix) {
+  while (*prefix != '\0' && *prefix == *text++) ++prefix;
+  return *prefix == '\0';
+}
+
 // A null-terminated string. Text beyond its capacity is dropped.
 struct Text {
   Text() { bytes[0] = '\0'; }
@@ -69,11 +75,7 @@ struct Text {
   }
   // `result` is that of a call that has filled `bytes`.
   void set_size(long result) { bytes[size = result > 0 ? result : 0] = '\0'; }
-  bool has_prefix(const char* prefix) const {
-    size_t index = 0;
-    while (prefix[index] != '\0' && prefix[index] == bytes[index]) ++index;
-    return prefix[index] == '\0';
-  }
+  bool has_prefix(const char* prefix) const { return starts_with(bytes, prefix); }
 
   size_t size = 0;
   char bytes[8192];
@@ -86,10 +88,42 @@ long parse_number(const char*& text) {
   return number;
 }
 
+// The following functions take the ids of /proc, which may be that of another PID namespace.
+Text& append_process_directory(Text& path, long process) { return path.append_text("/proc/").append_number(process); }
+
+// Replaces the path in `text` with the start of that file, or with "" after an error. Returns whether it has opened it.
+bool load_file(Text& text) {
+  const long file = make_call(SYS_openat, AT_FDCWD, +text.bytes, O_RDONLY);
+  text.set_size(make_call(SYS_read, file, +text.bytes, sizeof(text.bytes) - 1));
+  make_call(SYS_close, file);
+  return file >= 0;
+}
+
+// Returns the id of the process in its own PID namespace, or 0.
+long read_local_id(long process) {
+  Text text;
+  load_file(append_process_directory(text, process).append_text("/status"));
+  long id = 0;
+  for (const char* next = text.bytes; *next != '\0'; ++next) {
+    if (!starts_with(next, "\nNSpid:")) continue;
+    for (next += sizeof("\nNSpid:") - 1; *next == '\t';) id = parse_number(++next);
+    break;
+  }
+  return id;
+}
+
+// A process loses its address space before its descriptors.
+bool is_exiting(long process) {
+  Text path;
+  append_process_directory(path, process).append_text("/exe");
+  char byte = 0;
+  return make_call(SYS_readlinkat, AT_FDCWD, +path.bytes, &byte, 1) == -ENOENT;
+}
+
 // Returns the target in `target`, or "" if the descriptor is closed.
 void read_descriptor_target(long process, int descriptor, Text& target) {
   Text path;
-  path.append_text("/proc/").append_number(process).append_text("/fd/").append_number(descriptor);
+  append_process_directory(path, process).append_text("/fd/").append_number(descriptor);
   target.set_size(make_call(SYS_readlinkat, AT_FDCWD, +path.bytes, +target.bytes, sizeof(target.bytes) - 1));
 }
 
@@ -105,64 +139,78 @@ long read_pipe_inode(long process, int descriptor) {
 template <typename Function>
 bool visit_children(long process, const Function& function) {
   Text text;
-  text.append_text("/proc/").append_number(process).append_text("/task/").append_number(process).append_text(
-      "/children");
-  const long file = make_call(SYS_openat, AT_FDCWD, +text.bytes, O_RDONLY);
-  if (file < 0) return false;
-  text.set_size(make_call(SYS_read, file, +text.bytes, sizeof(text.bytes) - 1));
-  make_call(SYS_close, file);
+  append_process_directory(text, process).append_text("/task/").append_number(process).append_text("/children");
+  if (!load_file(text)) return false;
   for (const char* next = text.bytes; next < text.bytes + text.size; ++next) function(parse_number(next));
   return true;
 }
 
-bool has_open_output(long process, const Text& output_directory, int depth) {
-  bool result = false;
+// Sets `runs_grep` or `runs_other_program`, unless the process is a subshell.
+void inspect_program(long process, bool reads_pipe, OrphanRecord& record) {
+  constexpr int kFieldCountBeforeFlags = 7;  // From the name on.
+  constexpr long kForkWithoutExecFlag = 0x40;
+  Text text;
+  load_file(append_process_directory(text, process).append_text("/stat"));
+  if (text.size == 0) return;
+  const char* next = text.bytes + text.size;
+  while (*next != ')') --next;
+  for (int count = 0; count < kFieldCountBeforeFlags; ++next) count += *next == ' ';
+  if ((parse_number(next) & kForkWithoutExecFlag) != 0) return;
+  // The name follows the flag, because execve(2) changes it slightly later.
+  text.set_size(0);
+  load_file(append_process_directory(text, process).append_text("/comm"));
+  if (text.size == 0) return;
+  const bool is_grep = text.has_prefix("grep\n") || text.has_prefix("egrep\n") || text.has_prefix("fgrep\n");
+  record.runs_grep |= is_grep && reads_pipe;
+  record.runs_other_program |= !is_grep;
+}
+
+void inspect_tree(long process, const Text& output_directory, bool reads_pipe, int depth, OrphanRecord& record) {
+  inspect_program(process, reads_pipe, record);
   for (int descriptor = 1; descriptor <= kLastInspectedDescriptor; ++descriptor) {
     Text target;
     if (descriptor != 2) read_descriptor_target(process, descriptor, target);
-    result |= target.has_prefix(output_directory.bytes);
+    record.writes_output |= target.has_prefix(output_directory.bytes);
   }
   if (depth < kMaxTreeDepth) {
-    visit_children(process, [&](long child) { result |= has_open_output(child, output_directory, depth + 1); });
+    visit_children(process, [&](long child) { inspect_tree(child, output_directory, reads_pipe, depth + 1, record); });
   }
-  return result;
 }
 
-// The live orphans. Without /proc, there are none.
+// The live orphans, by their ids in this PID namespace. Without /proc, there are none.
 class OrphanTable {
  public:
   // To be called at the command's exit.
   void inspect_pipes() {
-    // A /proc of another PID namespace would show other processes under these ids.
     Text name;
     name.set_size(make_call(SYS_readlinkat, AT_FDCWD, +"/proc/self", +name.bytes, sizeof(name.bytes) - 1));
-    const long self = make_call(SYS_getpid);
-    if (const char* digits = name.bytes; parse_number(digits) != self) return;
-    has_proc_ = visit_children(self, [&](long child) {
-      Entry& entry = find_entry(child);
+    const char* digits = name.bytes;
+    self_ = parse_number(digits);
+    has_foreign_ids_ = self_ != make_call(SYS_getpid);
+    has_proc_ = visit_children(self_, [](long /*child*/) {});
+    visit_children(self_, [&](long child) {
+      Entry& entry = find_child(child);
       entry.stdin_pipe = read_pipe_inode(child, 0);
       entry.stdout_pipe = read_pipe_inode(child, 1);
+      entry.record.was_exiting = entry.stdout_pipe < 0 && is_exiting(child);
     });
-    const long log_pipes[] = {read_pipe_inode(self, 1), read_pipe_inode(self, 2)};
+    const long log_pipes[] = {read_pipe_inode(self_, 1), read_pipe_inode(self_, 2)};
     for (Entry& entry : entries_) {
       if (entry.record.process == 0) continue;
       bool is_read = entry.stdout_pipe == log_pipes[0] || entry.stdout_pipe == log_pipes[1];
       for (const Entry& other : entries_) is_read |= other.stdin_pipe == entry.stdout_pipe;
-      entry.record.is_known = entry.stdout_pipe >= 0;
-      entry.record.reads_pipe = entry.stdin_pipe > 0;
       entry.record.feeds_unread_pipe = entry.stdout_pipe > 0 && !is_read;
     }
   }
 
-  void inspect_open_files() {
-    if (!has_proc_) return;
+  void inspect_processes() {
     Text directory;
     directory.set_size(make_call(SYS_getcwd, +directory.bytes, sizeof(directory.bytes)) - 1);
     directory.append_text("/out/");
-    visit_children(make_call(SYS_getpid), [&](long child) {
-      find_entry(child).record.writes_output |= has_open_output(child, directory, 0);
+    visit_children(self_, [&](long child) {
       // At the command's exit, a `>(...)` may not have had its pipe as stdin yet.
       const long stdin_pipe = read_pipe_inode(child, 0);
+      inspect_tree(child, directory, stdin_pipe > 0, 0, find_child(child).record);
       for (Entry& entry : entries_) entry.record.feeds_unread_pipe &= entry.stdout_pipe != stdin_pipe;
     });
   }
@@ -181,6 +229,8 @@ class OrphanTable {
     long stdout_pipe = 0;
   };
 
+  Entry& find_child(long child) { return find_entry(has_foreign_ids_ ? read_local_id(child) : child); }
+
   // Adds the entry if necessary. In a full table it replaces the last one.
   Entry& find_entry(long process) {
     Entry* free_entry = &entries_[kMaxOrphanCount - 1];
@@ -188,11 +238,13 @@ class OrphanTable {
       if (entry.record.process == process) return entry;
       if (entry.record.process == 0) free_entry = &entry;
     }
-    *free_entry = {.record = {.process = static_cast<int32_t>(process), .is_known = has_proc_}};
+    *free_entry = {.record = {.process = static_cast<int32_t>(process), .writes_output = !has_proc_}};
     return *free_entry;
   }
 
   Entry entries_[kMaxOrphanCount];
+  long self_ = 0;  // In /proc.
+  bool has_foreign_ids_ = false;
   bool has_proc_ = false;
 };
 
@@ -204,6 +256,19 @@ long read_time_ns(clockid_t clock) {
 
 long read_time_ms() { return read_time_ns(CLOCK_MONOTONIC) / 1'000'000; }
 
+// The worker judges a record. If that cannot be written, as in a read-only directory, the shell fails the command,
+// unless the status may be from the command's `kill`.
+void report_orphan(const OrphanRecord& record) {
+  const long file = make_call(SYS_openat, AT_FDCWD, +kOrphanRecordsPath, O_WRONLY | O_APPEND);
+  const bool is_recorded = make_call(SYS_write, file, &record, sizeof(record)) == sizeof(record);
+  make_call(SYS_close, file);
+  const int status = record.wait_status;
+  const int signal_number = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - 128;
+  if (is_recorded || record.was_exiting || is_intended_signal(record, signal_number)) return;
+  constexpr char kLine[] = "failed\n";
+  make_call(SYS_write, kShellPipeDescriptor, +kLine, sizeof(kLine) - 1);
+}
+
 void record_failed_orphans(long command_exit_ns) {
   const uint64_t child_signal = 1 << (SIGCHLD - 1);
   make_call(SYS_rt_sigprocmask, SIG_BLOCK, &child_signal, nullptr, sizeof(child_signal));
@@ -212,13 +277,13 @@ void record_failed_orphans(long command_exit_ns) {
   }
   static OrphanTable orphans;
   orphans.inspect_pipes();
-  orphans.inspect_open_files();
+  orphans.inspect_processes();
   const long start_ms = read_time_ms();
   int status = 0;
   for (long process; (process = make_call(SYS_wait4, -1, &status, WNOHANG)) >= 0;) {
     if (process == 0) {
       make_call(SYS_rt_sigtimedwait, &child_signal, nullptr, &kInspectionInterval, sizeof(child_signal));
-      orphans.inspect_open_files();
+      orphans.inspect_processes();
       continue;
     }
     OrphanRecord record = orphans.take_record(process);
@@ -226,9 +291,7 @@ void record_failed_orphans(long command_exit_ns) {
     record.wait_status = status;
     record.delay_ms = read_time_ms() - start_ms;
     record.command_exit_ns = command_exit_ns;
-    const long file = make_call(SYS_openat, AT_FDCWD, +kOrphanRecordsPath, O_WRONLY | O_APPEND);
-    make_call(SYS_write, file, &record, sizeof(record));
-    make_call(SYS_close, file);
+    report_orphan(record);
   }
 }
 

@@ -1,6 +1,7 @@
 // What the reaper inside a container tells the worker. Both are from one build, so the layout needs no version.
 #pragma once
 
+#include <csignal>
 #include <cstdint>
 
 namespace handoff::worker {
@@ -8,17 +9,36 @@ namespace handoff::worker {
 // Relative to the working directory. The file is a sequence of OrphanRecord.
 inline constexpr char kOrphanRecordsPath[] = ".handoff/orphans";
 
+// The pipe that the shell of container_shell.cc reads.
+inline constexpr int kShellPipeDescriptor = 199;
+
 // A process that has outlived the command, and has then ended with a nonzero status.
 struct OrphanRecord {
   int32_t process = 0;  // In the container's PID namespace.
   int32_t wait_status = 0;
   int64_t delay_ms = 0;         // From the command's exit to its own.
   int64_t command_exit_ns = 0;  // On CLOCK_REALTIME, like the times of files.
-  uint8_t writes_output = 0;    // Meanwhile, it or a descendant had a file of out/ open, other than as its stderr.
+  // The next three are from samples of the process and its descendants meanwhile.
+  uint8_t writes_output = 0;       // One had a file of out/ open, other than as its stderr, or there is no /proc.
+  uint8_t runs_grep = 0;           // One had executed grep, and the process had a pipe as its stdin.
+  uint8_t runs_other_program = 0;  // One had executed another program.
   // The rest is from the time of the command's exit.
-  uint8_t is_known = 0;           // /proc has shown its descriptors, or it has become an orphan later.
-  uint8_t reads_pipe = 0;         // Its stdin is a pipe.
+  uint8_t was_exiting = 0;        // So it has not outlived the command.
   uint8_t feeds_unread_pipe = 0;  // Its stdout is a pipe that is neither a log nor, then or later, an orphan's stdin.
 };
+
+// Scripts send the other signals to the daemons that they no longer need.
+constexpr bool is_crash_signal(int signal_number) {
+  return signal_number == SIGSEGV || signal_number == SIGABRT || signal_number == SIGBUS || signal_number == SIGFPE ||
+         signal_number == SIGILL || signal_number == SIGXCPU || signal_number == SIGXFSZ;
+}
+
+// Whether `signal_number`, which has ended the process, is a signal that the command may have sent.
+constexpr bool is_intended_signal(const OrphanRecord& record, int signal_number) {
+  // A process that the command's last `kill` has signaled ends sooner.
+  constexpr int64_t kMinUnintendedSignalMs = 2000;
+  return signal_number > 0 && signal_number < NSIG && !is_crash_signal(signal_number) &&
+         (!record.writes_output || record.delay_ms < kMinUnintendedSignalMs);
+}
 
 }  // namespace handoff::worker

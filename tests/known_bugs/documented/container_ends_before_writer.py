@@ -1,4 +1,4 @@
-"""A container whose `command` is a list without `-c` ends before its writer, and the truncated result is delivered.
+"""A container whose `command` is a list without a shell ends before its writer, and the truncated result is delivered.
 
 With --control, `command` is a string.
 
@@ -14,8 +14,9 @@ def show_bug(cluster):
     wrapper = ["bwrap", "--die-with-parent", "--dev-bind", "/", "/", "--unshare-pid", "--proc", "/proc"]
     command = "echo first > out/x; (sleep 2; echo second) >> out/x &"
     script = cluster.directory / "write.sh"
-    script.write_text(command)
-    task = make_task("write", command if IS_CONTROL else ["bash", str(script)], wrapper=wrapper)
+    script.write_text(f"#!/bin/sh\n{command}")
+    script.chmod(0o755)
+    task = make_task("write", command if IS_CONTROL else [str(script)], wrapper=wrapper)
     results = run_job(cluster, [task], exit_code=None)
     if cluster.get_status(1)["state"] == "finished" and results != {"write/x": "first\nsecond\n"}:
         return f"the job finished with {results}"
