@@ -18,8 +18,16 @@ instance or watch, the first attempt gets pipes.
 The thread stops reading while the tasks are paused, so a blocked writer stays blocked and [gets no signal](bug-tasks-observe-the-pause.md).
 A failed write to a log is an error of the worker. A process whose stdout is that pipe does not count as a `<(...)`.
 
-**Test.** `tests/integration/test_kept_logs.py`.
+The second attempt at first had pipes for both logs. So `echo done > /dev/stderr` let Node.js truncate its stdout, which 0.4.0 had delivered
+whole. Now only a reopened log becomes a pipe. If that pipe has `O_NONBLOCK` and one read finds it half full, a write may have been
+rejected, and the task fails with a message that names `>&2`. The flag is sampled at each read, so a writer that clears it first is missed.
+
+A file lease could block the `open` while the worker saves the text. By reasoning it fails too: no new lease is granted while the second
+description is open, so the next `> /dev/stderr` would erase text unnoticed.
+
+**Test.** `tests/integration/test_kept_logs.py` and `test_log_pipes.py`.
 
 **Cost.** A task with `keep_logs` that reopens a log for writing runs twice, without using a retry, even with `>>`: no event tells a
-truncation from a write. Its second attempt has a thread, a copy of the logs and the drawbacks of pipes, which
+truncation from a write. It runs a third time if only the second attempt reopens the other log. A writer that would have
+handled `EAGAIN` fails too. A reopened log has a thread, a copy and the drawbacks of a pipe, which
 `log_pipe_breaks_writers` and `pause_repeats_task_with_kept_logs` show. Other tasks keep the files, because their logs are no results.

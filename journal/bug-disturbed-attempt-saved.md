@@ -41,6 +41,11 @@ succeeds. A restart writes logged replicas again, and reads a replica whose sync
 - A non-blocking open that fails while another open of the same input is blocked, if the command ignores the error. Repeating every
   attempt that opens a linked input for writing would run each use of a SQLite database twice.
 
-**Still open.** Below 1 GiB of free space, a failure that prints "No space left on device" is believed, because a tool may have deleted its
-partial output between two samples. A tester, which is a model, had `echo 1 > /dev/full` take 13 attempts. The message does not name the
-device. `other_full_device_is_taken_for_full_disk` shows it.
+## "No space left" about another device
+
+Below 1 GiB of free space, a failure that prints "No space left on device" is believed, because a tool may have deleted its partial output
+between two samples, and a refused `fallocate` fills nothing. A tester, which is a model, had `echo 1 > /dev/full` take 13 attempts. The
+message does not name the device, so it now counts only until the task has had an error of a worker. From then on, a sample must have found the
+file system full. The test is `tests/faults/test_other_full_device.py`.
+
+**Cost.** Such a task still runs once more than its retries allow, and suspends one worker. A second real shortage that no sample sees uses a retry.

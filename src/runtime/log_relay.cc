@@ -2,7 +2,9 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <climits>
 
 #include "base/file.h"
 #include "base/shortage.h"
@@ -23,17 +25,21 @@ absl::Status append_to_log(const std::string& path, std::string_view bytes) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<LogRelay>> LogRelay::start(const Supervisor& supervisor, Command& command) {
+absl::StatusOr<std::unique_ptr<LogRelay>> LogRelay::start(const Supervisor& supervisor, Command& command,
+                                                          uint32_t file_log_mask) {
   std::unique_ptr<LogRelay> relay(new LogRelay(supervisor));
-  relay->streams_[0].path = command.stdout_path;
-  relay->streams_[1].path = command.stderr_path;
-  for (Stream& stream : relay->streams_) {
+  std::array<int, 2> descriptors = command.log_descriptors.value_or(std::array{-1, -1});
+  for (size_t index = 0; index < descriptors.size(); ++index) {
+    if ((file_log_mask >> index & 1) != 0) continue;
+    Stream& stream =
+        relay->streams_.emplace_back(Stream{.path = index == 0 ? command.stdout_path : command.stderr_path});
     HANDOFF_RETURN_IF_ERROR(append_to_log(stream.path, ""));
     int ends[2];
     if (::pipe2(ends, O_CLOEXEC) != 0) return make_errno_status(errno, "cannot create a pipe for keep_logs");
     stream.reader.reset(ends[0]);
     stream.writer.reset(ends[1]);
     ::fcntl(ends[0], F_SETFL, O_NONBLOCK);
+    descriptors[index] = ends[1];
   }
   relay->stop_event_.reset(::eventfd(0, EFD_CLOEXEC));
   if (!relay->stop_event_.is_open()) return make_errno_status(errno, "cannot create an eventfd for keep_logs");
@@ -42,7 +48,7 @@ absl::StatusOr<std::unique_ptr<LogRelay>> LogRelay::start(const Supervisor& supe
   } catch (const std::system_error& error) {
     return make_errno_status(error.code().value(), "cannot start a thread for keep_logs");
   }
-  command.log_descriptors = {relay->streams_[0].writer.get(), relay->streams_[1].writer.get()};
+  command.log_descriptors = descriptors;
   return relay;
 }
 
@@ -53,25 +59,28 @@ std::set<std::string> LogRelay::list_pipe_targets() const {
 }
 
 void LogRelay::relay_streams(const std::stop_token& stop_token) {
+  std::vector<pollfd> descriptors = {{stop_event_.get(), POLLIN, 0}};
+  for (const Stream& stream : streams_) descriptors.push_back({stream.reader.get(), POLLIN, 0});
   while (!stop_token.stop_requested()) {
-    pollfd descriptors[] = {
-        {streams_[0].reader.get(), POLLIN, 0}, {streams_[1].reader.get(), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}};
-    ::poll(descriptors, std::size(descriptors), -1);
+    ::poll(descriptors.data(), descriptors.size(), -1);
     // The TaskPauser sends no signal to a blocked writer, and relies on its reader to stop.
     if (supervisor_.are_tasks_frozen()) {
       sleep_unless_stopped(stop_token, kFrozenPollIntervalUs);
     } else {
-      for (const Stream& stream : streams_) copy_pending_bytes(stream);
+      for (Stream& stream : streams_) copy_pending_bytes(stream);
     }
   }
 }
 
-void LogRelay::copy_pending_bytes(const Stream& stream) {
-  int size_bytes = 0;
-  if (::ioctl(stream.reader.get(), FIONREAD, &size_bytes) != 0 || size_bytes == 0) return;
-  std::string bytes(size_bytes, '\0');
-  bytes.resize(std::max<ssize_t>(::read(stream.reader.get(), bytes.data(), bytes.size()), 0));
-  if (status_.ok()) status_ = append_to_log(stream.path, bytes);
+void LogRelay::copy_pending_bytes(Stream& stream) {
+  // The command shares the open file description of `writer`.
+  stream.was_nonblocking |= (::fcntl(stream.writer.get(), F_GETFL) & O_NONBLOCK) != 0;
+  const size_t capacity_bytes = std::max(::fcntl(stream.reader.get(), F_GETPIPE_SZ), PIPE_BUF);
+  const auto buffer = std::make_unique_for_overwrite<char[]>(capacity_bytes);
+  const size_t size_bytes = std::max<ssize_t>(::read(stream.reader.get(), buffer.get(), capacity_bytes), 0);
+  // Each read empties the pipe, and any two adjacent pages of a full one hold more than a page of bytes.
+  stream.may_have_been_full |= size_bytes >= capacity_bytes / 2;
+  if (size_bytes > 0 && status_.ok()) status_ = append_to_log(stream.path, {buffer.get(), size_bytes});
 }
 
 void LogRelay::stop_thread() {
@@ -83,8 +92,13 @@ void LogRelay::stop_thread() {
 
 absl::Status LogRelay::finish_logs() {
   stop_thread();
-  for (const Stream& stream : streams_) copy_pending_bytes(stream);
+  for (Stream& stream : streams_) copy_pending_bytes(stream);
   return status_;
+}
+
+bool LogRelay::may_have_rejected_write() const {
+  return std::ranges::any_of(streams_,
+                             [](const Stream& stream) { return stream.was_nonblocking && stream.may_have_been_full; });
 }
 
 }  // namespace handoff::worker

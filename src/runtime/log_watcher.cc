@@ -27,14 +27,16 @@ std::unique_ptr<LogWatcher::Watch> LogWatcher::watch_logs(Command& command) {
   return watch;
 }
 
-bool LogWatcher::Watch::remove_watches() {
-  bool was_reopened = false;
+uint32_t LogWatcher::Watch::remove_watches() {
+  uint32_t reopened_mask = 0;
   // The kernel removes a watch with IN_ONESHOT at its event, so the queued events are only discarded.
-  for (const int descriptor : std::exchange(watch_descriptors_, {}))
-    was_reopened |= ::inotify_rm_watch(inotify_descriptor_, descriptor) != 0;
+  for (size_t index = 0; index < watch_descriptors_.size(); ++index) {
+    if (::inotify_rm_watch(inotify_descriptor_, watch_descriptors_[index]) != 0) reopened_mask |= 1U << index;
+  }
+  watch_descriptors_.clear();
   for (char events[1024]; ::read(inotify_descriptor_, events, sizeof(events)) > 0;) {
   }
-  return was_reopened;
+  return reopened_mask;
 }
 
 }  // namespace handoff::worker

@@ -12,6 +12,9 @@
 
 namespace handoff::worker {
 
+// In a mask of logs, 1 is stdout and 2 is stderr.
+inline constexpr uint32_t kAllLogsMask = 3;
+
 // Thread-safe.
 class LogWatcher {
  public:
@@ -21,8 +24,8 @@ class LogWatcher {
     explicit Watch(int inotify_descriptor) : inotify_descriptor_(inotify_descriptor) {}
     ~Watch() { remove_watches(); }
 
-    // Returns whether a log was reopened for writing. To be called once the command's processes are gone.
-    bool remove_watches();
+    // Returns the mask of the logs that were reopened for writing. To be called once the command's processes are gone.
+    uint32_t remove_watches();
 
    private:
     friend class LogWatcher;

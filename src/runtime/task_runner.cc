@@ -24,6 +24,9 @@ constexpr char kJavaOptionsVariable[] = "JAVA_TOOL_OPTIONS";
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr int kTimeoutProgramExitCode = 124;  // Of timeout(1).
 constexpr size_t kSuccessTailBytes = 1 << 10;
+constexpr char kFullLogPipeMessage[] =
+    "a kept log may be incomplete: it is a pipe, and a program has filled it without blocking, as Node.js does. With "
+    "`>&2` instead of `> /dev/stderr`, it stays a file";
 
 bool is_termination_signal(int signal_number) {
   return signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGHUP || signal_number == SIGKILL;
@@ -113,8 +116,11 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
 
   absl::StatusOr<std::unique_ptr<LogRelay>> started_relay = nullptr;
   std::unique_ptr<LogWatcher::Watch> log_watch;
-  if (spec.keep_logs() && !sandbox.assign->uses_log_pipes()) log_watch = log_watcher_.watch_logs(command);
-  if (spec.keep_logs() && !log_watch) started_relay = LogRelay::start(launcher_.get_supervisor(), command);
+  uint32_t file_log_mask = sandbox.assign->uses_log_pipes() ? sandbox.assign->file_log_mask() : kAllLogsMask;
+  if (spec.keep_logs() && file_log_mask != 0) log_watch = log_watcher_.watch_logs(command);
+  if (!log_watch) file_log_mask = 0;
+  if (spec.keep_logs() && file_log_mask != kAllLogsMask)
+    started_relay = LogRelay::start(launcher_.get_supervisor(), command, file_log_mask);
   if (!started_relay.ok()) return {.sandbox = sandbox.id, .exit = make_error_exit(started_relay.status())};
   LogRelay* const relay = started_relay->get();
 
@@ -125,8 +131,11 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
       launcher_.run_command(command, sandbox.process, [&] { error = waiter.wait_for_processes(); });
   const absl::Status log_status = relay != nullptr ? relay->finish_logs() : absl::OkStatus();
   if (!error) error = container_shell.find_error(process_exit);
-  if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0)
+  if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0) {
     error = find_undeclared_outputs(sandbox);
+    if (!error && relay != nullptr && relay->may_have_rejected_write())
+      error = TaskError{.message = kFullLogPipeMessage};
+  }
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
   if (process_exit.unkillable_process != 0) {
     // This outcome allows no retry, which would run beside the process.
@@ -151,7 +160,9 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
       is_termination_signal(get_fatal_signal(process_exit.exit_code, process_exit.signal_number)) ||
       std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal);
   disturbance_check_.check_exit(sandbox, has_terminated_process, event.exit);
-  if (log_watch && log_watch->remove_watches() && event.exit.outcome() == pb::OUTCOME_SUCCEEDED) {
+  const uint32_t reopened_log_mask = log_watch ? log_watch->remove_watches() & file_log_mask : 0;
+  if (reopened_log_mask != 0 && event.exit.outcome() == pb::OUTCOME_SUCCEEDED) {
+    event.exit.set_file_log_mask(file_log_mask & ~reopened_log_mask);
     event.exit.set_outcome(pb::OUTCOME_LOG_REOPENED);
     event.exit.set_message(
         "the command reopened a log, which may have truncated it; with keep_logs, `>&2` instead of `> /dev/stderr` "

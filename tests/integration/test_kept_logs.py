@@ -24,7 +24,7 @@ def test_reopening_a_stream_keeps_its_earlier_bytes(start_cluster, results):
 def test_process_that_writes_to_the_log_is_no_producer_of_input(start_cluster, results):
     cluster = start_cluster(worker_count=1)
     writer = f"({AFTER_EXIT}; echo cause >&2; false; echo b >> out/x) &"
-    # The first attempt reopens its log, so the second one has pipes.
+    # The first attempt reopens its log, so the second one has a pipe.
     command = f"echo a > out/x; [ -p /dev/stdout ] || exec true > /dev/stdout; {writer}"
     cluster.run("run", cluster.write_job(make_tasks({"t": command}, keep_logs=True)), "--results", results, exit_code=1)
     assert "t/x" not in read_tree(results)

@@ -77,6 +77,7 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
     entry.has_refused_link = true;
   } else if (outcome == pb::OUTCOME_LOG_REOPENED) {
     entry.needs_log_pipes = true;
+    entry.file_log_mask = report.exit().file_log_mask();
   } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
              entry.worker_error_count < kMaxWorkerErrors) {
     ++entry.worker_error_count;
@@ -286,6 +287,8 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   assign->set_copy_inputs(job.copies_inputs(task));
   assign->set_follows_failure(row.failure_count > 0 || job.tasks[task].has_refused_link);
   assign->set_uses_log_pipes(job.tasks[task].needs_log_pipes);
+  assign->set_file_log_mask(job.tasks[task].file_log_mask);
+  assign->set_follows_worker_error(job.tasks[task].worker_error_count > 0);
   assign->set_priority(job.graph->get_priority());
   // A later attempt reports only synced outputs, so that a failing disk is blamed and a rerun replaces nothing early.
   if (row.attempt_count == 1 && job.can_rerun(task)) {

@@ -35,6 +35,7 @@ struct Task {
   bool needs_input_copies = false;
   bool has_refused_link = false;  // An attempt has ended with OUTCOME_LINK_REFUSED.
   bool needs_log_pipes = false;
+  uint8_t file_log_mask = 0;     // As in pb::Assign.
   bool has_booked_hint = false;  // Its consumers with copy_inputs have booked its hint, as its outputs are unknown.
 };
 

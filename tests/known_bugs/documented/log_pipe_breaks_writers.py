@@ -1,4 +1,4 @@
-"""A task with keep_logs that reopens a log gets pipes: fsync fails, and after O_NONBLOCK a write fails or is lost.
+"""With keep_logs, a log that the task reopens is a pipe: fsync fails, and so does a large write after O_NONBLOCK.
 
 With --control, the tasks have no keep_logs.
 """
@@ -19,13 +19,13 @@ def show_bug(cluster):
         "truncated": f'{nonblocking}; {sys.executable} -u -c \'print(1000000 * "a", end="")\'',
     }
     tasks = [
-        make_task(name, f"{text}; tee /dev/stderr <<< a > out/x", keep_logs=not IS_CONTROL)
+        make_task(name, f"{text}; tee -a /dev/stdout <<< a > out/x", keep_logs=not IS_CONTROL)
         for name, text in commands.items()
     ]
     results = run_job(cluster, tasks, exit_code=None)
     bugs = [f"task {name} failed" for name in commands if f"{name}/x" not in results]
     for path, text in results.items():
-        if "truncated" in path and "stdout" in path and len(text) != 1000000:
+        if "truncated" in path and "stdout" in path and len(text) < 1000000:
             bugs.append(f"{path} has {len(text)} of 1000000 bytes")
     return "; ".join(bugs)
 

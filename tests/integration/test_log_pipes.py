@@ -1,0 +1,30 @@
+"""With keep_logs, only a log that the command reopens becomes a pipe, and that pipe loses no write unnoticed."""
+
+import sys
+
+from harness import read_tree
+from test_background_processes import get_exit, make_tasks
+
+
+def test_log_that_is_not_reopened_stays_a_file(start_cluster, results):
+    commands = {
+        "stdout": "test -f /dev/stdout; echo a >&2; echo b > /dev/stderr; echo a; echo b",
+        "stderr": "test -f /dev/stderr; echo a; echo b > /dev/stdout; echo a >&2; echo b >&2",
+        "both": "echo a; echo a >&2; echo b > /dev/stderr; if [ -p /dev/stderr ]; then echo b > /dev/stdout; fi",
+    }
+    cluster = start_cluster(worker_count=1)
+    tasks = make_tasks(commands, keep_logs=True, outputs=[], results=[])
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    assert read_tree(results) == {f"{name}/{log}.log": "a\nb\n" for name in commands for log in ("stdout", "stderr")}
+    attempt_counts = {name: task["attempt_count"] for name, task in cluster.get_tasks(1).items()}
+    assert attempt_counts == {"stdout": 2, "stderr": 2, "both": 3}
+
+
+def test_nonblocking_write_to_a_full_pipe_fails_the_task(start_cluster, results):
+    writer = f"{sys.executable} -c 'import os, sys; os.set_blocking(2, False); os.write(2, int(sys.argv[1]) * b\"a\")'"
+    commands = {"small": f": > /dev/stderr; {writer} 3", "large": f": > /dev/stderr; {writer} 1000000"}
+    cluster = start_cluster(worker_count=1)
+    tasks = make_tasks(commands, keep_logs=True, outputs=[], results=[])
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert read_tree(results) == {"small/stdout.log": "", "small/stderr.log": "aaa"}
+    assert "a kept log may be incomplete" in get_exit(cluster, "large")["message"]
