@@ -12,4 +12,5 @@ Testers, which are models, found these. The tests are in `tests/integration/test
 The lists of open files and of mappings had the second mistake too, which hid such a writer from `handoff put` and from the disk meter.
 
 **Cost.** The slower measurement, within its share of CPU time, for a single process with shared memory.
-An unprivileged worker undercounts a task that spreads its memory over several processes if some are not dumpable.
+An unprivileged worker undercounts a task that spreads its memory over several processes if some are not dumpable
+(`undumpable_processes_exceed_memory`). Without their page tables, the last two cases look the same.

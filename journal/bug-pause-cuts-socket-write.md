@@ -13,3 +13,7 @@ A descriptor with `O_NONBLOCK` is exempt, because its program expects short writ
 
 **Cost.** A task that is blocked in such a write at a pause runs again, even if it would have handled the count. `/proc` does not count the
 bytes of `send`, so a blocked one is assumed to be short. Without access to `/proc/PID/syscall`, as under Yama, it goes unnoticed.
+
+0.4.0 did not repeat such a task. `pause_repeats_task_with_tcp_write` shows that cost, which stays. Whether a program resumes after a short
+count shows only when it continues, and its next write could as well be new data. Leaving it unsignaled lets a remote reader keep it running
+beside its replacement. A repeated attempt costs only time.

@@ -11,6 +11,11 @@ from an earlier release, and is compared in neither.
 A program that is replaced in its directory is still missed. Hashing the directories would outdate everything after each system
 update, and which programs a task runs cannot be seen without tracing it.
 
+A tester, which is a model, found that a running worker missed a switched link, because it resolved the paths only at its start. It now
+does so every 250 ms in a thread of its own, and reports a change. The jobs of its attempts then get both values, since a task may have
+started its program before the switch. Giving tasks the resolved paths instead would break them once the old version is deleted. A resume
+within those 250 ms still sees the earlier target; closing that gap would make each resume wait for every worker.
+
 **Cost.** A resume from a shell with another `PATH` exits with code 2 once, until `--ignore-env PATH` or `--rerun-env PATH`.
 
-**Test.** `tests/integration/test_resume_search_path.py` and `ComparesSearchPathsUnlessRecordLacksThem`.
+**Test.** `tests/integration/test_resume_search_path.py`, `test_switched_search_path.py` and `ComparesSearchPathsUnlessRecordLacksThem`.

@@ -18,3 +18,6 @@ number, instead of none, would make arithmetic fail, but `seed=$HANDOFF_TASK_IND
 **Test.** `tests/integration/test_resume_outside_changes.py`.
 
 **Cost.** A submit reads each source of `[files]` once more.
+
+A search on the worker, in the files that the command's words name, was not built either. It misses a script that another one starts. It
+fails a correct task whose script only mentions the name. And its lookups in `PATH` precede every task, where no kill can interrupt a hung mount.

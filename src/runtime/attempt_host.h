@@ -79,6 +79,7 @@ class AttemptHost {
   DisturbanceCheck disturbance_check_;
   TaskRunner runner_;
   PutServer put_server_;
+  std::jthread environment_monitor_;
   UsageMonitor monitor_;
 };
 

@@ -171,6 +171,11 @@ struct StatisticsUpdated {
   uint64_t busy_us = 0;
 };
 
+// Optional. Replaces Config.environment.
+struct EnvironmentChanged {
+  std::string environment;
+};
+
 // Optional. A periodic sync of a small file has started or returned.
 struct DiskProbed {
   bool is_pending = false;
@@ -181,11 +186,11 @@ struct DrainRequested {
   bool is_hangup = false;  // A terminal that closes sends SIGHUP twice, so it never ends a drain.
 };
 
-using Event =
-    std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
-                 OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested, SharedInputWritten,
-                 SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaRenamed,
-                 ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved, DiskScanned,
-                 StatisticsUpdated, DiskProbed, DrainRequested, BackgroundProcessesChanged, ProbeFinished>;
+using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited,
+                           PutStored, OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested,
+                           SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
+                           ReplicaSynced, ReplicaRenamed, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted,
+                           JobDirectoryRemoved, DiskScanned, StatisticsUpdated, EnvironmentChanged, DiskProbed,
+                           DrainRequested, BackgroundProcessesChanged, ProbeFinished>;
 
 }  // namespace handoff::worker

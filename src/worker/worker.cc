@@ -69,6 +69,11 @@ std::vector<Effect> Worker::take_effects(TimeUs now_us) {
     if (now_us < applied_lease_.serving_deadline_us) attempts_.start_attempts();
     replicas_.issue_effects();
     remove_job_directories();
+    // Until now, each Hello has had the earlier environment, which running attempts may have used.
+    if (session_state_ == SessionState::kReady && unreported_environment_) {
+      context_.config.environment = *std::exchange(unreported_environment_, std::nullopt);
+      context_.add_report()->mutable_environment_changed()->set_environment(context_.config.environment);
+    }
     send_frame();
   }
   return std::exchange(context_.effects, {});
@@ -276,6 +281,8 @@ void Worker::start_drain(TimeUs timeout_us, const std::string& reason) {
   context_.effects.emplace_back(Log{fmt::format("draining after {}, for at most {} s", reason, timeout_us / kSecond)});
   report_drain();
 }
+
+void Worker::dispatch_event(EnvironmentChanged event) { unreported_environment_ = std::move(event.environment); }
 
 void Worker::report_drain() {
   const TimeUs remaining_us = std::max<TimeUs>(0, drain_kill_us_ - context_.now_us);

@@ -51,6 +51,7 @@ class Worker {
   void dispatch_event(const ReplicaCorrupt& event);
   void dispatch_event(JobDirectoryRemoved event);
   void dispatch_event(const DiskScanned& event);
+  void dispatch_event(EnvironmentChanged event);
   void dispatch_event(DrainRequested event);
   void dispatch_event(const ProbeFinished& event) { *context_.add_report()->mutable_probe_finished() = event.result; }
   void handle_message(pb::SchedulerMessage& message);
@@ -106,6 +107,7 @@ class Worker {
   SetLease applied_lease_;
   bool is_cleaning_ = false;  // The cleanup of the last Welcome is incomplete.
 
+  std::optional<std::string> unreported_environment_;
   StatisticsUpdated statistics_;
   TimeUs disk_probe_start_us_ = kNever;  // Of the probe that has not returned.
   uint64_t file_system_capacity_bytes_ = UINT64_MAX;

@@ -20,6 +20,7 @@
 #include "scheduler/core/takeover.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/uploads.h"
+#include "scheduler/core/worker_environment.h"
 
 namespace handoff {
 namespace {
@@ -55,6 +56,8 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
       return state.notify_change({Change::kProbeFinished, 0, worker.index, probe.source(), probe.received_bytes(),
                                   static_cast<TimeUs>(probe.duration_us())});
     }
+    case pb::WorkerMessage::kEnvironmentChanged:
+      return change_environment(state, worker, message.environment_changed().environment());
     case pb::WorkerMessage::kDigestResult:
       return handle_digest_result(state, worker, message.digest_result());
     case pb::WorkerMessage::kDrainRequest:

@@ -1,0 +1,41 @@
+"""A symbolic link in the PATH of a running worker changes its target."""
+
+import os
+
+import pytest
+from harness import make_wait_command, read_tree, wait_until
+from test_background_processes import make_tasks
+
+
+@pytest.mark.parametrize("is_task_running", [False, True], ids=["finished", "running"])
+def test_resume_notices_a_switched_link(start_cluster, tmp_path, results, is_task_running):
+    def is_switch_noticed():
+        result = cluster.run("run", probe_job, "--results", tmp_path / "probe", "--resume", exit_code=None)
+        return "environment has changed in PATH." in result.stderr
+
+    for version in ("1", "2"):
+        (tmp_path / version).mkdir()
+        (tmp_path / version / "genotyper").write_text(f"#!/bin/sh\necho {version}\n")
+        (tmp_path / version / "genotyper").chmod(0o755)
+    (tmp_path / "current").symlink_to("1")
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["env", f"PATH={tmp_path}/current:{os.environ['PATH']}"]
+    cluster.start_worker(cpus=2)
+    probe_job = cluster.write_job(make_tasks({"probe": "touch out/x"})).rename(tmp_path / "probe.jsonl")
+    cluster.run("run", probe_job, "--results", tmp_path / "probe")
+    command = f"genotyper > out/x; touch {tmp_path}/started; {make_wait_command(tmp_path / 'gate')}"
+    job = cluster.write_job(make_tasks({"call": command}))
+    client = cluster.spawn("client", "run", job, "--results", results)
+    wait_until((tmp_path / "started").exists)
+    if not is_task_running:
+        (tmp_path / "gate").touch()
+        client.wait()
+    (tmp_path / "next").symlink_to("2")
+    (tmp_path / "next").rename(tmp_path / "current")
+    wait_until(is_switch_noticed)
+    (tmp_path / "gate").touch()
+    assert client.wait() == 0
+    assert read_tree(results) == {"call/x": "1\n"}
+    assert "changed in PATH." in cluster.run("run", job, "--results", results, "--resume", exit_code=2).stderr
+    cluster.run("run", job, "--results", results, "--resume", "--rerun-env", "PATH")
+    assert read_tree(results) == {"call/x": "2\n"}
