@@ -20,7 +20,8 @@ A failed write to a log is an error of the worker. A process whose stdout is tha
 
 The second attempt at first had pipes for both logs. So `echo done > /dev/stderr` let Node.js truncate its stdout, which 0.4.0 had delivered
 whole. Now only a reopened log becomes a pipe. If that pipe has `O_NONBLOCK` and one read finds it half full, a write may have been
-rejected, and the task fails with a message that names `>&2`. The flag is sampled at each read, so a writer that clears it first is missed.
+rejected, and the task fails with a message that names `>&2`. The flag is sampled at each read, so a writer that clears it first is missed:
+at a load average of 100, that was 5 of 20 tasks in which Node.js wrote 1 MB to the reopened stderr and exited at once.
 
 A file lease could block the `open` while the worker saves the text. By reasoning it fails too: no new lease is granted while the second
 description is open, so the next `> /dev/stderr` would erase text unnoticed.

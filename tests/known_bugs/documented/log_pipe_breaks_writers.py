@@ -1,4 +1,4 @@
-"""With keep_logs, a log that the task reopens is a pipe: fsync fails, and so does a large write after O_NONBLOCK.
+"""With keep_logs, a log that the task reopens is a pipe: fsync fails, and a nonblocking write fails or is lost.
 
 With --control, the tasks have no keep_logs.
 """
@@ -6,6 +6,9 @@ With --control, the tasks have no keep_logs.
 import sys
 
 from scenario import IS_CONTROL, make_task, run_job, run_scenario
+
+# Like Node.js at process.exit, it ignores the short write and restores the blocking mode.
+BRIEF_WRITER = "import os; os.set_blocking(1, False); os.write(1, bytes(1000000)); os.set_blocking(1, True)"
 
 
 def show_bug(cluster):
@@ -16,10 +19,10 @@ def show_bug(cluster):
     commands = {
         "fsync": f"{sys.executable} -c 'import os; os.fsync(1)'",
         "error": f"{nonblocking}; seq 3000000",
-        "truncated": f'{nonblocking}; {sys.executable} -u -c \'print(1000000 * "a", end="")\'',
+        "truncated": f"{sys.executable} -c '{BRIEF_WRITER}'",
     }
     tasks = [
-        make_task(name, f"{text}; tee -a /dev/stdout <<< a > out/x", keep_logs=not IS_CONTROL)
+        make_task(name, f"{text}; : >> /dev/stdout; echo a > out/x", keep_logs=not IS_CONTROL)
         for name, text in commands.items()
     ]
     results = run_job(cluster, tasks, exit_code=None)

@@ -1,4 +1,4 @@
-"""A scheduler outage restarts a task with keep_logs that has a sleeping thread and prints much to a log that it reopens.
+"""A scheduler outage restarts a task with keep_logs that has a sleeping thread and prints much to a reopened log.
 
 With --control, the task has no keep_logs.
 """
@@ -24,7 +24,7 @@ def show_bug(cluster):
     (cluster.directory / "log.py").write_text(PROGRAM)
     command = f"{sys.executable} {cluster.directory}/log.py {cluster.directory}/started; echo a > out/x"
     if not IS_CONTROL:
-        command = f"[ -p /dev/stdout ] || exec tee /dev/stdout <<< a > out/x; {command}"
+        command = f"[ -p /dev/stdout ] || exec touch out/x > /dev/stdout; {command}"
     job_id = cluster.submit([make_task(f"t{index}", command, keep_logs=not IS_CONTROL) for index in range(4)])
     wait_until((cluster.directory / "started").exists)
     cluster.scheduler.send_signal(signal.SIGSTOP)
