@@ -57,6 +57,6 @@ success would only narrow the gap, at the price of its length for every task. `s
 Below 1 GiB of free space, a failure that prints "No space left on device" is believed, because a tool may have deleted its partial output
 between two samples, and a refused `fallocate` fills nothing. A tester, which is a model, had `echo 1 > /dev/full` take 13 attempts. The
 message does not name the device, so it now counts only until the task has had an error of a worker. From then on, a sample must have found the
-file system full. The test is `tests/faults/test_other_full_device.py`.
+file system full.
 
 **Cost.** Such a task still runs once more than its retries allow, and suspends one worker. A second real shortage that no sample sees uses a retry.
