@@ -27,14 +27,22 @@ uint64_t hash_outputs(uint32_t first_index, uint32_t end_index, const Function& 
   return digest | 1;
 }
 
-template <typename Function>
-uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_content) {
-  return hash_outputs(0, job.graph->get_declared_output_count(task), get_content);
+// Returns how many outputs the digest of `task` covers. Up to release 0.4.0, those included the logs if a task read
+// one, and the manifest of a job from such a release may have that digest already.
+uint32_t count_digest_outputs(const JobGraph& graph, TaskIndex task) {
+  const uint32_t version = graph.get_data().stored_version;
+  const bool covers_logs = version != 0 && version <= 3 && graph.has_consumed_log(task);
+  return covers_logs ? graph.get_output_count(task) : graph.get_declared_output_count(task);
 }
 
-// Returns 0 if `task` does not keep its logs.
+template <typename Function>
+uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_content) {
+  return hash_outputs(0, count_digest_outputs(*job.graph, task), get_content);
+}
+
+// Returns 0 if compute_digest covers every output of `task`.
 uint64_t compute_log_digest(const Job& job, TaskIndex task) {
-  const uint32_t first_index = job.graph->get_declared_output_count(task);
+  const uint32_t first_index = count_digest_outputs(*job.graph, task);
   const uint32_t end_index = job.get_outputs(task).size();
   const auto get_content = [&](uint32_t index) {
     return job.get_object_row(job.graph->get_first_output(task) + index).get_content();
