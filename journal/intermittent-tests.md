@@ -153,7 +153,7 @@ so the same load could fail them all. The third now runs alone. At a load averag
 |---|---|---|
 | The late-worker and older-journal tests | The worker had 2.6 s to reconnect, after its delay of 1 s | See below |
 | `test_older_journal_is_detected_after_it_has_grown`, which hung twice | The slow run made its attempt older than 30 s, so its outputs waited for `syncfs`, beside scripts that wrote gigabytes. Both workers' exits were blocked until the same instant, as by one sync | Unchanged: that wait is [documented](../docs/worker-runtime.md), and CI runs those scripts after the suites |
-| `test_swarm_outlives_a_member` | [The product](bug-swarm-forgets-owners.md) | Fixed |
+| `test_swarm_outlives_a_member` | [The product and the test](bug-swarm-forgets-owners.md) | Both are changed |
 
 The cause of the hang was checked by delaying `syncfs` with strace. With an attempt of 31 s the job stood at 2 of 4 tasks on an active worker,
 as in CI. With one of 5 s it finished without that call. The hung run itself has no trace.

@@ -3,6 +3,7 @@
 import pytest
 from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
 from harness import wait_until
+from workload import Workload
 
 
 def submit_pair(cluster, workload, size, *worker_arguments, **consumer_keys):
@@ -140,27 +141,48 @@ def test_worker_that_no_client_or_peer_reaches_blocks_no_job(cluster, workload, 
     cluster.check_promises()
 
 
-@pytest.mark.parametrize("fault", ["kill", "hold"])
-def test_swarm_outlives_a_member(cluster, workload, fault):
-    members = [f"member-{shape}" for shape in range(1, 4)]
-    cluster.add_worker("origin")
+def start_swarm(cluster, workload, members):
+    """Submits a broadcast. Returns whether every member has served ranges, which is final once all have the object."""
     origin_link = cluster.data_links["origin"].to_client
     origin_link.bytes_per_second = 20 * MEGABYTE
-    outputs = workload.add_task("producer", outputs={"x": 70 * MEGABYTE}, **pin_task(0))
+    outputs = workload.add_task(f"{workload.name}-producer", outputs={"x": 70 * MEGABYTE}, **pin_task(0))
+    consumers = [f"{workload.name}-consumer-{shape}" for shape in range(1, len(members) + 1)]
+    for shape, consumer in enumerate(consumers, 1):
+        workload.add_task(consumer, outputs, is_result=True, retries=0, **pin_task(shape))
+    links = [cluster.data_links[name].to_client for name in members]
+    for link in links:
+        link.byte_count = 0
+    cluster.submit_workload(workload)
+
+    # In a chain or a tree of relays, some receiver serves nobody.
+    def is_swarm():
+        return all(link.byte_count > MEGABYTE for link in links)
+
+    wait_until(lambda: is_swarm() or all(map(cluster.list_attempts, consumers)), "every member serves its ranges")
+    origin_link.release()
+    return is_swarm()
+
+
+@pytest.mark.parametrize("fault", ["kill", "hold"])
+def test_swarm_outlives_a_member(cluster, fault):
+    members = [f"member-{shape}" for shape in range(1, 4)]
+    cluster.add_worker("origin")
     for shape, name in enumerate(members, 1):
         cluster.add_worker(name, shape=shape)
-        workload.add_task(f"consumer-{shape}", outputs, is_result=True, retries=0, **pin_task(shape))
-    cluster.submit_workload(workload)
-    # In a chain or a tree of relays, some receiver serves nobody.
-    links = [cluster.data_links[name].to_client for name in members]
-    wait_until(lambda: all(link.byte_count > MEGABYTE for link in links), "every member serves its ranges")
-    origin_link.release()
+    # A slow member may own no range. The fault needs a transfer in which each does.
+    for index in range(8):
+        workload = Workload(f"job{index}")
+        if start_swarm(cluster, workload, members):
+            break
+        assert cluster.finish_workload(workload)["rerun_count"] == 0
+    else:
+        pytest.fail(f"in each of transfer_count={index + 1}, some member served at most 1 MB")
     if fault == "kill":
         cluster.kill_worker(members[0])
-        cluster.wait_for_start("consumer-3")
+        cluster.wait_for_start(f"{workload.name}-consumer-3")
         cluster.add_worker(members[0], shape=1)
     else:
         with cluster.partition_worker(members[0]):
-            cluster.wait_for_start("consumer-3")
+            cluster.wait_for_start(f"{workload.name}-consumer-3")
     assert cluster.finish_workload(workload)["rerun_count"] == 0
     cluster.check_promises()
