@@ -14,8 +14,8 @@ its path; without that, a directory result that the user had deleted blocked eve
 
 A cell may name a result that the job has delivered before, so only unrecorded paths are compared with cells.
 Version 4 of the graph has the paths of the job file, the sheets and `[files]`, so that `collect --overwrite` can
-compare them. The graph of a job that 0.4.0 submitted lacks them. The paths are resolved at the submit, so they no longer
-protect a project that is renamed later: `collect_overwrites_moved_source` in tests/known_bugs. Comparing contents is left to try.
+compare them. The graph of a job that 0.4.0 submitted lacks them.
+[Sources that move later](bug-collect-overwrites-moved-source.md) are recognized by their contents.
 
 **Test.** `tests/integration/test_result_overlap.py`.
 

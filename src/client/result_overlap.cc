@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "client/letter_case.h"
 #include "client/path_index.h"
 #include "client/result_locations.h"
+#include "job/external_inputs.h"
 #include "job/local_files.h"
 #include "job/names.h"
 
@@ -50,10 +53,90 @@ absl::Status check_sources(const fs::path& directory, const std::vector<std::str
   return absl::OkStatus();
 }
 
+absl::Status describe_moved_source(const fs::path& path, std::string_view source) {
+  return absl::AlreadyExistsError(
+      fmt::format("a result would overwrite data in {}, which appears to be the new location of {}, which the job "
+                  "reads; move or delete it, or choose another --results directory",
+                  path.string(), source));
+}
+
+// Fails if a missing one of `source_paths` ends with one of the existing `result_paths`, or lies in such a path.
+absl::Status check_source_suffixes(const fs::path& directory, const std::set<std::string_view>& result_paths,
+                                   const std::vector<std::string>& source_paths) {
+  for (const std::string_view source : source_paths) {
+    for (size_t slash = source.find('/'); slash != source.npos; slash = source.find('/', slash + 1)) {
+      const std::string_view suffix = source.substr(slash + 1);
+      for (std::string_view path = suffix; path.find('/') != path.npos; remove_last_component(path)) {
+        if (result_paths.contains(path) && has_entry(directory / suffix) && !has_entry(source))
+          return describe_moved_source(directory / suffix, source);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Returns format_source_content of `path`, or an empty string after an error.
+std::string read_source_content(const fs::path& path) {
+  if (!check_upload(path).ok()) return "";
+  const absl::StatusOr<ObjectContent> content = hash_uploads({path.string()}).front();
+  return content.ok() ? format_source_content(*content) : "";
+}
+
+// Returns the files of `result_paths` that have the size of a source, and the directories that are or contain one of
+// them and have the name of a missing source. Reading all others would take as long as a resume.
+std::set<fs::path> list_possible_sources(const fs::path& directory, const std::set<std::string_view>& result_paths,
+                                         const JobSources& sources) {
+  std::set<std::string> directory_names;
+  for (const auto& [content, source] : sources.paths_by_content) {
+    if (content.starts_with('d') && !has_entry(source)) directory_names.insert(fs::path(source).filename());
+  }
+  std::set<fs::path> paths;
+  for (std::string_view path : result_paths) {
+    std::error_code error;
+    const std::string prefix = fmt::format("f{}:", fs::file_size(directory / path, error));
+    const auto source = sources.paths_by_content.lower_bound(prefix);
+    if (source != sources.paths_by_content.end() && source->first.starts_with(prefix)) paths.insert(directory / path);
+    do {
+      if (directory_names.contains(fs::path(path).filename())) paths.insert(directory / path);
+    } while (remove_last_component(path));
+  }
+  return paths;
+}
+
 }  // namespace
 
 void JobSources::add_paths(std::string_view list) {
-  while (!list.empty()) paths.emplace_back(take_element(&list));
+  while (!list.empty()) {
+    const std::string_view element = take_element(&list);
+    if (element.starts_with('/')) {
+      paths.emplace_back(element);
+    } else if (!element.empty() && !paths.empty()) {
+      paths_by_content.emplace(element, paths.back());
+    }
+  }
+}
+
+absl::Status check_moved_sources(const fs::path& directory, const Manifest& manifest,
+                                 const std::vector<std::string>& result_paths, const JobSources& sources) {
+  std::set<std::string_view> existing_paths;
+  std::set<std::string_view> unrecorded_paths;
+  for (const std::string& path : result_paths) {
+    if (!has_entry(directory / path)) continue;
+    existing_paths.insert(path);
+    if (!manifest.results.contains(path)) unrecorded_paths.insert(path);
+  }
+  HANDOFF_RETURN_IF_ERROR(check_source_suffixes(directory, existing_paths, sources.paths));
+  HANDOFF_RETURN_IF_ERROR(check_source_suffixes(directory, unrecorded_paths, sources.external_paths));
+  std::set<std::string> compared_contents;
+  for (const fs::path& path : list_possible_sources(directory, existing_paths, sources)) {
+    const std::string content = read_source_content(path);
+    if (!compared_contents.insert(content).second) continue;
+    // A result may be a copy of a source that is still in place.
+    for (auto [source, end] = sources.paths_by_content.equal_range(content); source != end; ++source) {
+      if (read_source_content(source->second) != content) return describe_moved_source(path, source->second);
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status check_result_overlap(const fs::path& directory, const Manifest& manifest, const std::string& path) {

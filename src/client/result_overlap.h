@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,10 @@ namespace handoff {
 struct JobSources {
   std::vector<std::string> paths;           // The job file, the sheets and the sources of [files].
   std::vector<std::string> external_paths;  // From cells. A cell may name a result that the job has delivered before.
+  // By format_source_content, the elements of `paths` that had that content at the submit.
+  std::multimap<std::string, std::string> paths_by_content;
 
-  // Appends GraphData::source_paths to `paths`.
+  // Adds GraphData::source_paths.
   void add_paths(std::string_view list);
 };
 
@@ -32,5 +35,10 @@ absl::Status check_nested_metadata(const std::filesystem::path& directory, const
 // `sources`, or that contains the results directory of an unfinished job.
 absl::Status check_result_paths(const std::filesystem::path& directory, const Manifest& manifest,
                                 const std::vector<std::string>& result_paths, const JobSources& sources);
+
+// Returns kAlreadyExists if one of `result_paths` holds a source that has moved since the submit, as with a renamed
+// project: it has the source's content, or the end of its path.
+absl::Status check_moved_sources(const std::filesystem::path& directory, const Manifest& manifest,
+                                 const std::vector<std::string>& result_paths, const JobSources& sources);
 
 }  // namespace handoff

@@ -190,7 +190,11 @@ void add_external_inputs(const std::string& results_directory, GraphData* data) 
   add_spellings(data);
 }
 
-void append_source_path(const std::string& path, GraphData* data) {
+std::string format_source_content(const ObjectContent& content) {
+  return fmt::format("{}{}:{:x}", content.is_directory ? 'd' : 'f', content.size_bytes, content.checksum.low);
+}
+
+void append_source_path(const std::string& path, const std::optional<ObjectContent>& content, GraphData* data) {
   std::error_code error;
   if (!fs::exists(path, error)) return;
   // The directories through which `path` leads may be gone later. A link itself is a source too.
@@ -198,7 +202,8 @@ void append_source_path(const std::string& path, GraphData* data) {
       fs::is_symlink(path, error)
           ? fs::canonical(fs::absolute(path, error).parent_path(), error) / fs::path(path).filename()
           : fs::canonical(path, error);
-  data->source_paths.append(location.native()).push_back('\0');
+  append_element(location.native(), &data->source_paths);
+  if (content && content->size_bytes > 0) append_element(format_source_content(*content), &data->source_paths);
 }
 
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data) {

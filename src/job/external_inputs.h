@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,7 +32,11 @@ void for_each_environment_path(std::string_view environment,
 void add_external_inputs(const std::string& results_directory, GraphData* data);
 
 // Adds the absolute form of `path` to `data->source_paths`, unless it names nothing, as for a job from a string.
-void append_source_path(const std::string& path, GraphData* data);
+// `content` identifies the source after a move.
+void append_source_path(const std::string& path, const std::optional<ObjectContent>& content, GraphData* data);
+
+// Returns the element of GraphData::source_paths that follows the path of a source with `content`. It is not absolute.
+std::string format_source_content(const ObjectContent& content);
 
 // Sets the content digest of the external files of `data` that are also the sources of its uploads.
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data);

@@ -338,7 +338,11 @@ void GraphBuilder::add_uploads(std::span<const File* const> files, JobGraph* gra
   }
 }
 
-void GraphBuilder::add_source_path(const std::string& path) { append_source_path(path, &data_); }
+void GraphBuilder::add_source_path(const std::string& path) {
+  std::optional<ObjectContent> content;
+  if (options_.hash_files && check_upload(path).ok()) content = hash_uploads({path}).front().value_or(ObjectContent());
+  append_source_path(path, content, &data_);
+}
 
 CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex)>& get_location) && {
   if (data_.tasks.size() == files_.size()) reject_at(format_location(job_path_, 1), "the job has no tasks");
@@ -347,7 +351,6 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
   if (!is_plain_array_) add_source_path(job_path_);
-  for (const File& file : files_) add_source_path(file.path);
   if (options_.hash_files) add_external_inputs(options_.results_directory, &data_);
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
@@ -361,6 +364,14 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
   add_uploads(used_files, graph.get(), &job);
+  for (const File& file : files_) {
+    const std::vector<UploadRecord>& uploads = graph->data_.uploads;
+    const auto upload = std::ranges::lower_bound(uploads, file.object, {}, &UploadRecord::object);
+    std::optional<ObjectContent> content;
+    if (upload != uploads.end() && upload->object == file.object)
+      content = {upload->size_bytes, upload->checksum, upload->is_directory != 0};
+    append_source_path(file.path, content, &graph->data_);
+  }
   add_content_digests(job.upload_paths, &graph->data_);
   graph->compute_fingerprints(find_index_readers(used_files), is_plain_array_);
   return job;
