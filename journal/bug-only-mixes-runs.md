@@ -11,7 +11,7 @@ it replaces results that the user has not asked for, and the paths are claimed b
 The first attempt protected only current results. The failed job invalidates the digest, so the second command saw none, and mixed.
 
 **Cost.** `--only` of a step whose output has a date fails until it has `rerun = "equivalent"` or its descendants are selected. Each
-result of the job costs a `stat`. The warning remains for concurrent jobs.
+result of the job costs a `stat`.
 
 **Test.** `test_only_does_not_mix_runs_of_a_random_ancestor`. It and its neighbors replace two tests of the warning. Five tests that
 used `--only` to outdate results now move those away during the command, and the seeded resume test adds the named arrays.
@@ -26,5 +26,4 @@ used `--only` to outdate results now move those away during the command, and the
 - A rejected rerun raised the revision of the digest, so a job that delivered nothing outdated intact results. The unknown digest now
   keeps the revision: the task is known to vary, and its descendants are outdated only once it has to run.
 
-**Still open.** Two jobs with `--only` that run at the same time can mix runs, because only delivered results are protected, and
-not the claims of running jobs. There was no time to try a fix. `tests/known_bugs/clients/concurrent_only_jobs_mix_runs.py` shows it.
+Jobs that run at the same time have [their own rule](bug-concurrent-only-jobs-mix-runs.md).

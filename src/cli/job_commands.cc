@@ -72,21 +72,20 @@ void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   }
 }
 
-// Names the arrays outside --only whose results `job` has outdated or, unless it `has_ended`, may outdate.
-void warn_about_changed_ancestors(const CompiledJob& job, const fs::path& directory, bool has_ended) {
+// Names the arrays outside --only whose results are older than a change of an ancestor.
+void warn_about_changed_ancestors(const CompiledJob& job, const fs::path& directory) {
   if (job.complete_graph == nullptr || directory.empty()) return;
   const absl::StatusOr<Manifest> manifest = load_manifest(directory);
   if (!manifest.ok()) {
     print_notice(fmt::format("warning: cannot check the results outside --only: {}", get_message(manifest.status())));
     return;
   }
-  const std::set<std::string> names = list_arrays_with_changed_ancestors(*job.complete_graph, *manifest, directory,
-                                                                         has_ended ? nullptr : job.graph.get());
+  const std::set<std::string> names = list_arrays_with_changed_ancestors(*job.complete_graph, *manifest, directory);
   if (names.empty()) return;
-  print_notice(fmt::format("warning: results of {} {}; run --resume without --only {}", fmt::join(names, ","),
-                           has_ended ? "are outdated, because a task upstream was recomputed with different outputs"
-                                     : "are outdated if a task upstream is recomputed with different outputs",
-                           has_ended ? "to recompute them" : "after this job to check them"));
+  print_notice(
+      fmt::format("warning: results of {} are outdated, because a task upstream was recomputed with different "
+                  "outputs; run --resume without --only to recompute them",
+                  fmt::join(names, ",")));
 }
 
 // Keeps the current results outside --only newer than those that `job` has recomputed or dated later.
@@ -303,11 +302,9 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory, prepared.manifest.get()));
   HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(directory));
   const ClaimRecord record = make_claim_record(job, prepared.token, arguments.resume);
-  HANDOFF_ASSIGN_OR_RETURN(
-      prepared.claim,
-      ResultClaim::acquire(directory, record,
-                           {arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice,
-                            [&](JobId id) { return fetch_definition_digest(common, id); }}));
+  const ClaimOptions claim_options{arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice,
+                                   [&](JobId id) { return fetch_definition_digest(common, id); }};
+  HANDOFF_ASSIGN_OR_RETURN(prepared.claim, ResultClaim::acquire(directory, record, claim_options));
   HANDOFF_RETURN_IF_ERROR(
       ResultDirectory::check_claimed_paths(*prepared.claim, list_sources(job), prepared.manifest.get()));
   if (prepared.is_attached()) {
@@ -322,6 +319,12 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
     HANDOFF_RETURN_IF_ERROR(ResultDirectory::append_lines(
         directory, &manifest, [&] { return format_choice_lines(arguments.variable_choices, manifest); }));
     return prepared;
+  }
+  // A job that is not among these has recorded its results, or sees this claim.
+  std::vector<ClaimRecord> other_claims;
+  if (job.complete_graph != nullptr) {
+    HANDOFF_ASSIGN_OR_RETURN(other_claims, prepared.claim->list_other_live_claims(claim_options));
+    HANDOFF_RETURN_IF_ERROR(update_manifest(directory, prepared.manifest.get()));
   }
   if (arguments.local_worker_count == 0 && (arguments.resume || prepared.manifest->directory_id != 0)) {
     HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
@@ -343,6 +346,8 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
           protect_unselected_results(*prepared.manifest, directory, options, &prepared.resumed.job));
     }
   }
+  for (const ClaimRecord& other_claim : other_claims)
+    HANDOFF_RETURN_IF_ERROR(check_concurrent_job(job, *prepared.manifest, other_claim));
   HANDOFF_RETURN_IF_ERROR(
       record_submit(prepared.resumed, shorten_token(prepared.token), directory, prepared.manifest.get()));
   HANDOFF_RETURN_IF_ERROR(prepared.claim->evict_previous_owners());
@@ -525,8 +530,8 @@ CommandResult run_compiled_job(const CommonArguments& common, const JobArguments
   if (!status.ok()) return report_submit_error(status.status());
   CommandResult result = session.follow_job(status->id());
   // After a signal or an error, the job may still be running.
-  const bool has_ended = result.ok() && (*result == kExitSuccess || *result == kExitFailure);
-  warn_about_changed_ancestors(prepared->resumed.job, arguments.results_directory, has_ended);
+  if (result.ok() && (*result == kExitSuccess || *result == kExitFailure))
+    warn_about_changed_ancestors(prepared->resumed.job, arguments.results_directory);
   date_unselected_results(prepared->resumed.job, arguments.results_directory);
   if (!result.ok() || *result != kExitSuccess) return result;
   if (prepared->comparison.status.ok() && prepared->comparison.lacks_worker) {
@@ -553,7 +558,6 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   if (!status.ok()) return report_submit_error(status.status());
   const fs::path& directory = arguments.results_directory;
   session.erase_progress();
-  warn_about_changed_ancestors(prepared->resumed.job, directory, /*has_ended=*/false);
   date_unselected_results(prepared->resumed.job, directory);
   const absl::StatusOr<pid_t> collector_id =
       directory.empty() ? 0 : start_detached_collector(common, status->id(), directory);

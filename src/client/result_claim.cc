@@ -118,24 +118,34 @@ struct Review {
   bool is_same_job = false;
 };
 
+const pb::JobStatus* find_job(const OtherClaim& claim, const std::vector<pb::JobStatus>& jobs) {
+  const auto job = std::ranges::find(jobs, claim.record.token,
+                                     [](const pb::JobStatus& status) { return shorten_token(status.token()); });
+  return job == jobs.end() ? nullptr : &*job;
+}
+
+// `job` is from find_job.
+bool is_claim_live(const OtherClaim& claim, const pb::JobStatus* job) {
+  return job != nullptr ? !has_job_ended(*job) : claim.is_open;
+}
+
 // `jobs` must be listed after `claims` were read: a submitter closes its claim only once the job exists.
 Review review_claims(const ClaimRecord& record, bool attaches, const std::vector<OtherClaim>& claims,
                      const std::vector<pb::JobStatus>& jobs) {
   const PathIndex index(record.result_paths);
   Review review;
   for (const OtherClaim& claim : claims) {
-    const auto job = std::ranges::find(jobs, claim.record.token,
-                                       [](const pb::JobStatus& status) { return shorten_token(status.token()); });
+    const pb::JobStatus* job = find_job(claim, jobs);
     const std::optional<std::string> path = index.find_overlapping_path(claim.record.result_paths);
     const bool is_same_job =
         claim.record.token == record.token ||
         (record.definition_digest != 0 && claim.record.definition_digest == record.definition_digest);
     const bool is_in_the_way = path || (is_same_job && attaches);
-    const bool is_live = job != jobs.end() ? !has_job_ended(*job) : claim.is_open;
-    if (!is_live && (is_in_the_way || job != jobs.end())) review.dead_tokens.push_back(claim.record.token);
+    const bool is_live = is_claim_live(claim, job);
+    if (!is_live && (is_in_the_way || job != nullptr)) review.dead_tokens.push_back(claim.record.token);
     if (!is_live || !is_in_the_way || review.owner != nullptr) continue;
     review.owner = &claim;
-    review.owner_job = job != jobs.end() ? &*job : nullptr;
+    review.owner_job = job;
     review.shared_path = path.value_or("");
     review.is_same_job = is_same_job;
   }
@@ -259,6 +269,21 @@ bool ResultClaim::is_held() const { return has_entry(get_path() / kFileName); }
 
 std::optional<std::string> ResultClaim::find_overlapping_path(const std::vector<std::string>& paths) const {
   return PathIndex(record_.result_paths).find_overlapping_path(paths);
+}
+
+absl::StatusOr<std::vector<ClaimRecord>> ResultClaim::list_other_live_claims(const ClaimOptions& options) const {
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, lock_metadata(directory_));
+  HANDOFF_ASSIGN_OR_RETURN(std::set<uint64_t> tokens, list_tokens(directory_));
+  tokens.erase(record_.token);
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<OtherClaim> claims, read_claims(directory_, tokens));
+  lock.reset();
+  std::vector<ClaimRecord> records;
+  if (claims.empty()) return records;
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, options.list_jobs());
+  for (OtherClaim& claim : claims) {
+    if (is_claim_live(claim, find_job(claim, jobs))) records.push_back(std::move(claim.record));
+  }
+  return records;
 }
 
 absl::Status ResultClaim::create_file() {

@@ -54,6 +54,9 @@ class ResultClaim {
   // Returns the first of `paths` that is, contains or lies in a claimed path.
   std::optional<std::string> find_overlapping_path(const std::vector<std::string>& paths) const;
 
+  // Returns the other claims in the directory whose jobs are live or being submitted.
+  absl::StatusOr<std::vector<ClaimRecord>> list_other_live_claims(const ClaimOptions& options) const;
+
   // Removes the claims that `acquire` found in the way and not live, which stops their collectors.
   absl::Status evict_previous_owners();
   absl::Status record_job(JobId job);

@@ -150,25 +150,21 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
 }
 
 std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, const Manifest& manifest,
-                                                         const std::filesystem::path& results_directory,
-                                                         const JobGraph* unfinished_graph) {
+                                                         const std::filesystem::path& results_directory) {
   std::set<std::string> names;
   std::vector<uint64_t> revisions(graph.get_task_count());
   for (const TaskIndex task : graph.get_topological_order()) {
     const TaskSettings& settings = graph.get_settings(task);
     const auto digest = manifest.digests.find(graph.get_fingerprint(task));
-    if (digest != manifest.digests.end() && !settings.is_upload && settings.rerun != RerunMode::kEquivalent) {
-      const bool may_change = unfinished_graph != nullptr && !unfinished_graph->get_settings(task).is_upload;
-      revisions[task] = may_change ? UINT64_MAX : digest->second.revision;
-    }
+    if (digest != manifest.digests.end() && !settings.is_upload && settings.rerun != RerunMode::kEquivalent)
+      revisions[task] = digest->second.revision;
     for (const ObjectIndex input : graph.get_inputs(task)) {
       const TaskIndex producer = graph.get_producer(input);
-      const bool may_run = unfinished_graph != nullptr && !unfinished_graph->get_settings(producer).is_upload;
-      revisions[task] =
-          std::max({revisions[task], revisions[producer], get_log_revision(graph, manifest, input, may_run)});
+      revisions[task] = std::max(
+          {revisions[task], revisions[producer], get_log_revision(graph, manifest, input, /*will_run=*/false)});
     }
     for (const ObjectIndex object : graph.get_outputs(task)) {
-      if (!graph.is_result(object) || (unfinished_graph != nullptr && unfinished_graph->is_result(object))) continue;
+      if (!graph.is_result(object)) continue;
       const auto record = manifest.results.find(graph.get_object_name(object));
       if (record != manifest.results.end() && record->second.revision < revisions[task] &&
           has_entry(results_directory / record->first))

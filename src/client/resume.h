@@ -39,11 +39,9 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                                        Manifest* manifest, const ResumeOptions& options = {});
 
 // Returns the arrays of `graph` that have a result in `results_directory` that is older than a change of the outputs of
-// one of its ancestors. Reads no result. `unfinished_graph` is null, or the part of `graph` that a job has yet to run:
-// its tasks then count as changed, and the results that it delivers are left out.
+// one of its ancestors. Reads no result.
 std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, const Manifest& manifest,
-                                                         const std::filesystem::path& results_directory,
-                                                         const JobGraph* unfinished_graph);
+                                                         const std::filesystem::path& results_directory);
 
 // Fails, and names them, if a result is outdated by variables or paths for which the user has made no choice.
 absl::Status check_variables_chosen(const ResumedJob& resumed);

@@ -1,5 +1,6 @@
 #include "client/unselected_results.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -69,6 +70,42 @@ absl::Status protect_unselected_results(const Manifest& manifest, const std::fil
                                                      job->is_selected, is_skipped, &digests));
   if (std::ranges::all_of(digests, std::logical_not())) return absl::OkStatus();
   HANDOFF_ASSIGN_OR_RETURN(job->graph, make_resumed_graph(*job->graph, is_skipped, {}, std::move(digests)));
+  return absl::OkStatus();
+}
+
+absl::Status check_concurrent_job(const CompiledJob& job, const Manifest& manifest, const ClaimRecord& other_claim) {
+  const JobGraph& graph = *job.complete_graph;
+  absl::flat_hash_set<std::string> pending_paths;
+  for (const std::string& path : other_claim.result_paths) {
+    const auto record = manifest.results.find(path);
+    if (record == manifest.results.end() ||
+        (record->second.job.token != other_claim.token && !manifest.is_kept(other_claim.token, record->second)))
+      pending_paths.insert(path);
+  }
+  const auto will_run = [&](TaskIndex task) { return !job.graph->get_settings(task).is_upload; };
+  std::vector<bool> leads_to_pending_result(graph.get_task_count());
+  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    const bool is_equivalent = graph.get_settings(task).rerun == RerunMode::kEquivalent;
+    for (const ObjectIndex output : graph.get_outputs(task)) {
+      const auto consumers = graph.get_consumers(output);
+      const bool is_pending = graph.is_result(output) && pending_paths.contains(graph.get_object_name(output));
+      if (!is_pending && std::ranges::none_of(consumers, [&](TaskIndex next) { return leads_to_pending_result[next]; }))
+        continue;
+      leads_to_pending_result[task] = true;
+      // If this job does not run the task, it reads the earlier version of the pending result.
+      const bool may_differ = will_run(task) ? job.graph->get_expected_digest(task) == 0 : is_pending;
+      const bool is_read = std::ranges::any_of(consumers, will_run);
+      if (is_log(graph, output) ? !is_read || (!will_run(task) && !is_pending)
+                                : !may_differ || is_equivalent || (!is_read && !will_run(task)))
+        continue;
+      return absl::FailedPreconditionError(fmt::format(
+          "{0} has not ended and has yet to deliver results that also depend on task {1}, so the two jobs could use "
+          "different runs of it. Run this command once that job has ended, or select both arrays in one job. If the "
+          "difference does not matter, set rerun=equivalent",
+          other_claim.job == 0 ? "another job for this directory" : fmt::format("job {}", other_claim.job),
+          graph.get_task_name(task)));
+    }
+  }
   return absl::OkStatus();
 }
 

@@ -1,6 +1,7 @@
 // Keeps a job with --only from outdating the current results of other arrays.
 #pragma once
 
+#include "client/result_claim.h"
 #include "client/resume_plan.h"
 #include "job/job_file.h"
 
@@ -16,5 +17,9 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
 // Does that for a job with --only that is not resumed.
 absl::Status protect_unselected_results(const Manifest& manifest, const std::filesystem::path& results_directory,
                                         const ResumeOptions& options, CompiledJob* job);
+
+// Fails if the planned `job`, which has --only, and the live job of `other_claim` may make their results from different
+// runs of a task. `manifest` must be the one of the plan, and must have been read after the claim.
+absl::Status check_concurrent_job(const CompiledJob& job, const Manifest& manifest, const ClaimRecord& other_claim);
 
 }  // namespace handoff

@@ -165,7 +165,8 @@ def test_result_of_a_replaced_kept_result_is_outdated(cluster, results, gate):
     client = cluster.spawn("run", "run", job, "--results", results, "--resume", "--only", "test")
     wait_until(lambda: sum(job["task_counts"]["running"] for job in cluster.get_json("jobs")))
     (results / "split/x").unlink()
-    cluster.run("run", job, "--results", results, "--only", "split")
+    assert "job 2 has not ended" in cluster.run("run", job, "--results", results, "--only=split", exit_code=2).stderr
+    cluster.run("run", cluster.write_job([make_split()]), "--results", results)
     gate.touch()
     assert client.wait(TIMEOUT_SECONDS) == 1
     resume(cluster, job, results)

@@ -158,8 +158,8 @@ def test_only_does_not_mix_runs_of_a_random_ancestor(pipeline, options):
     assert len(set(read_tree(pipeline.results).values())) == 1
 
 
-@pytest.mark.parametrize(("rerun", "expects_warning"), [("consistent", True), ("equivalent", False)])
-def test_submit_with_only_warns_about_results_of_an_ancestor_that_runs_again(cluster, pipeline, rerun, expects_warning):
+@pytest.mark.parametrize("rerun", ["consistent", "equivalent"])
+def test_submit_with_only_keeps_other_results_current_without_a_warning(cluster, pipeline, rerun):
     def submit_job(array, exit_code=0):
         process = cluster.run("submit", *pipeline.arguments, "--resume", "--only", array)
         cluster.run("collect", process.stdout.strip(), "--results", pipeline.results, exit_code=exit_code)
@@ -167,8 +167,8 @@ def test_submit_with_only_warns_about_results_of_an_ancestor_that_runs_again(clu
 
     pipeline.write_job(make_split_job("date +%s%N", rerun))
     assert "warning" not in submit_job("train")
-    messages = submit_job("test", exit_code=int(rerun == "consistent"))
-    assert ("warning: results of train are outdated if" in messages) == expects_warning
+    assert "warning" not in submit_job("test", exit_code=int(rerun == "consistent"))
+    assert cluster.run("run", *pipeline.arguments, "--resume", "--only=train", "--dry-run").stdout == ""
     (pipeline.results / "train/o").unlink()
     assert "warning" not in submit_job("test")
 
