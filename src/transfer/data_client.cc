@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
 #include <deque>
+#include <thread>
 
 #include "base/file_close.h"
 #include "transfer/incoming_file.h"
@@ -23,17 +25,28 @@ size_t get_idle_connection_limit() {
                             DataPortOptions().max_idle_connection_count);
 }
 
+constexpr auto kReconnectDelay = std::chrono::milliseconds(100);
+
+// Returns until when a transfer that has just been interrupted tries to reconnect. Giving up discards its bytes, so it
+// waits for about as long as those have taken.
+TimeUs compute_reconnect_deadline_us(TimeUs started_at_us) {
+  const TimeUs now_us = get_time_us();
+  return now_us + std::clamp(now_us - started_at_us, 2 * kSecond, 30 * kSecond);
+}
+
 // Downloads one object from the first holder that can deliver it, resuming at each change of holder.
 class FailoverDownload {
  public:
-  FailoverDownload(PeerPool& pool, const ObjectDownload& download, std::function<void(const absl::Status&)> on_finished)
+  FailoverDownload(asio::io_context& io_context, PeerPool& pool, const ObjectDownload& download,
+                   std::function<void(const absl::Status&)> on_finished)
       : pool_(pool),
+        reconnect_timer_(io_context),
         download_(download),
         file_(download.path, download.content),
         on_finished_(std::move(on_finished)) {}
 
   void try_next_holder() {
-    if (holder_index_ == download_.addresses.size()) return finish(error_);
+    if (holder_index_ == download_.addresses.size()) return retry_or_finish();
     start_offset_ = file_.get_size();
     const absl::StatusOr<StreamId> stream =
         pool_.open_stream(download_.addresses[holder_index_++], file_.make_request(download_.id),
@@ -55,10 +68,27 @@ class FailoverDownload {
     if (status.ok()) status = add_context(file_.verify_content(), download_.addresses[holder_index_ - 1]);
     if (status.ok() || absl::IsInternal(status)) return finish(status);
     if (absl::IsDataLoss(status)) file_.discard_bytes();
-    if (absl::IsUnavailable(status) && file_.get_size() > start_offset_) --holder_index_;
+    has_unreachable_holder_ |= absl::IsUnavailable(status);
+    if (absl::IsUnavailable(status) && file_.get_size() > start_offset_) {
+      --holder_index_;
+      reconnect_deadline_us_ = compute_reconnect_deadline_us(started_at_us_);
+    }
     // A mismatch takes precedence, because the caller reports it so that the holders verify their replicas.
     if (!absl::IsDataLoss(error_)) error_ = status;
     try_next_holder();
+  }
+
+  // Requires that every holder has failed.
+  void retry_or_finish() {
+    if (!std::exchange(has_unreachable_holder_, false) || file_.get_size() == 0 || absl::IsDataLoss(error_) ||
+        get_time_us() >= reconnect_deadline_us_) {
+      return finish(error_);
+    }
+    holder_index_ = 0;
+    reconnect_timer_.expires_after(kReconnectDelay);
+    reconnect_timer_.async_wait([this](std::error_code error) {
+      if (!error) try_next_holder();
+    });
   }
 
   void finish(const absl::Status& status) {
@@ -67,11 +97,15 @@ class FailoverDownload {
   }
 
   PeerPool& pool_;
+  asio::steady_timer reconnect_timer_;
   const ObjectDownload& download_;
   IncomingFile file_;
   const std::function<void(const absl::Status&)> on_finished_;
   size_t holder_index_ = 0;
   uint64_t start_offset_ = 0;  // Of the current stream.
+  const TimeUs started_at_us_ = get_time_us();
+  TimeUs reconnect_deadline_us_ = 0;
+  bool has_unreachable_holder_ = false;  // In the present pass over the holders.
   absl::Status error_ = absl::NotFoundError("the object has no holder");
 };
 
@@ -119,7 +153,8 @@ std::vector<absl::Status> DataClient::download_objects(
       const auto handle_end = [&, index](const absl::Status& status) {
         status.ok() ? start_sync(index) : record_status(index, status);
       };
-      active_downloads.try_emplace(index, state_->pool, downloads[index], handle_end).first->second.try_next_holder();
+      active_downloads.try_emplace(index, state_->io_context, state_->pool, downloads[index], handle_end)
+          .first->second.try_next_holder();
     } else {
       state_->io_context.run_one();
     }
@@ -129,11 +164,20 @@ std::vector<absl::Status> DataClient::download_objects(
 
 absl::Status DataClient::push_file(const std::string& address, const ObjectId& id, const ObjectContent& content,
                                    const std::filesystem::path& path) {
+  const TimeUs started_at_us = get_time_us();
+  TimeUs reconnect_deadline_us = 0;
   for (std::optional<uint64_t> previous_offset;;) {
     std::optional<uint64_t> offset;
     absl::Status status = push_remaining_bytes(address, id, content, path, &offset);
-    if (!absl::IsUnavailable(status) || offset <= previous_offset) return status;
-    previous_offset = offset;
+    if (!absl::IsUnavailable(status)) return status;
+    if (offset > previous_offset) {
+      previous_offset = offset;
+      reconnect_deadline_us = compute_reconnect_deadline_us(started_at_us);
+    } else if (offset || get_time_us() >= reconnect_deadline_us) {
+      return status;
+    } else {
+      std::this_thread::sleep_for(kReconnectDelay);
+    }
   }
 }
 

@@ -28,7 +28,8 @@ enum class LogStream { kStdout, kStderr };
 // Keeps connections between calls, up to 1/128 of RLIMIT_NOFILE, so that the 12 threads of a client together leave most
 // descriptors for files. Not thread-safe: use one per thread.
 //
-// A transfer whose connection breaks is resumed for as long as each connection advances it.
+// A transfer whose connection breaks is resumed for as long as each connection advances it. If it cannot reconnect,
+// it tries again for as long as it has run, but for 2 to 30 s.
 //
 // Errors: kUnavailable if a worker is unreachable or silent, kNotFound if it does not have or expect the object or
 // attempt, kDataLoss on a checksum mismatch, and kInternal if a local file or the worker's disk failed.

@@ -34,6 +34,8 @@ class Proxy:
         self.to_client = Direction()
         self.is_refusing = False
         self.connection_limit_bytes = float("inf")  # A connection ends after this many in one direction.
+        self.outage_seconds = 0.0  # New connections are then refused for this long.
+        self._outage_end_time = 0.0
         self._listeners = [socket.create_server(("127.0.0.1", 0)) for _ in server_ports]
         self._sockets: set[socket.socket] = set()
         self._lock = threading.Lock()
@@ -71,7 +73,8 @@ class Proxy:
 
     def _forward(self, client: socket.socket, server_port: int) -> None:
         with client, socket.socket() as server:
-            if self.is_refusing or server.connect_ex(("127.0.0.1", server_port)) != 0:
+            is_refusing = self.is_refusing or time.monotonic() < self._outage_end_time
+            if is_refusing or server.connect_ex(("127.0.0.1", server_port)) != 0:
                 return
             with self._lock:
                 self._sockets |= {client, server}
@@ -102,6 +105,7 @@ class Proxy:
                 destination.sendall(data)
                 sent_bytes += len(data)
             else:
+                self._outage_end_time = time.monotonic() + self.outage_seconds
                 source.shutdown(socket.SHUT_RDWR)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
