@@ -9,6 +9,12 @@
 **Fix.** It is an error if the column has a word with the same first letter within the edit distance of a suggestion.
 `male` and `female`, and numbered values, are exempt.
 
-**Test.** `TaskInputsTest.MisspelledExcludedValueIsRefused`.
+A word that shares a stem of four letters with a word of a value is an error too, in any letter case: `fail` or `failure` beside
+`failed` or `QC_FAIL`.
 
-**Cost.** A distant misspelling cannot be told from an absent value, and still warns.
+**Test.** `TaskInputsTest.MisspelledExcludedValueIsRefused` and `VariantOfExcludedValueIsRefused`.
+
+**What no rule can fix.** Take a column with `pass` and `low`, and `status!=fail`. One user's column has three levels and this batch
+has no failure; another calls the `low` samples failed. Their job files and sheets are equal byte for byte, and the right outcomes differ.
+A refusal would break the first user's documented job on every clean batch, and the job language has no other way to exclude a value.
+So the condition is applied as written, with a warning. `excluded_value_is_absent` in `tests/known_bugs` shows it.

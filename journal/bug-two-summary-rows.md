@@ -13,3 +13,8 @@ samples by themselves. A label that several rows have is still a value.
 
 **What failed.** The first version also refused a parameter sheet of `mean`, `median` and `max`, in every order, as a tester (a model)
 found. If all rows are labels, only a last row with the only summary label is refused. Test: `AcceptsSheetWhoseRowsAreAllStatistics`.
+
+**An unknown statistic.** A reviewer (a model) found that `Total` became a sample if `CV` followed it. No list of labels is complete,
+so a labelled row is now refused wherever it stands if one of its numbers is the sum or the mean of two or more rows above. A sample
+named `total` that matches by chance has to move to the top. A `Total` that is not the sum, is full and precedes an unknown label
+is still a sample: it equals a sheet of the libraries `polyA`, `total` and `small`. Test: `RefusesSummaryWhicheverRowsFollow`.

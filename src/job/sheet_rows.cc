@@ -1,10 +1,13 @@
 #include "job/sheet_rows.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <csv.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <optional>
 
 #include "job/job_error.h"
 #include "job/job_limits.h"
@@ -106,11 +109,70 @@ bool is_summary_label(std::string_view cell) {
 
 // These may also name a sample, so they count only next to a summary label.
 bool is_statistic_label(std::string_view cell) {
-  constexpr std::string_view kLabels[] = {"avg",     "count",  "max",   "maximum", "min",
-                                          "minimum", "n",      "sd",    "se",      "sem",
-                                          "std",     "stddev", "stdev", "std_dev", "standard_deviation",
-                                          "variance"};
+  constexpr std::string_view kLabels[] = {"avg",      "count",  "max",   "maximum", "min",
+                                          "minimum",  "n",      "sd",    "se",      "sem",
+                                          "std",      "stddev", "stdev", "std_dev", "standard_deviation",
+                                          "variance", "cv",     "iqr",   "range",   "rsd",
+                                          "stderr",   "var"};
   return std::ranges::count(kLabels, normalize_axis_name(cell)) > 0;
+}
+
+// The numbers of one column in some rows.
+struct ColumnSum {
+  double sum = 0;
+  size_t count = 0;
+  std::optional<double> first_number;
+  bool has_distinct_numbers = false;
+
+  void add_number(double number) {
+    sum += number;
+    ++count;
+    if (!first_number) first_number = number;
+    has_distinct_numbers |= number != *first_number;
+  }
+
+  // Whether `number`, which is rounded by up to `tolerance`, is the sum or the mean.
+  bool is_summarized_by(double number, double tolerance) const {
+    const auto is_near = [&](double value) { return std::abs(value - number) <= tolerance; };
+    return count >= 2 && number != 0 &&
+           (is_near(sum) || (has_distinct_numbers && is_near(sum / static_cast<double>(count))));
+  }
+};
+
+// Returns the number in `cell` and its largest rounding error. A comma before three digits separates thousands.
+std::optional<std::pair<double, double>> parse_rounded_number(std::string cell) {
+  if (!has_only_number_characters(cell)) return std::nullopt;
+  std::erase_if(cell, [](char character) { return character == '%' || character == ' '; });
+  const size_t comma = cell.rfind(',');
+  if (comma != cell.npos && cell.find('.') == cell.npos && cell.size() - comma != 4) cell[comma] = '.';
+  std::erase(cell, ',');
+  double number = 0;
+  if (!absl::SimpleAtod(cell, &number)) return std::nullopt;
+  const size_t decimal_count = cell.size() - std::min(cell.find('.'), cell.size() - 1) - 1;
+  return std::pair(number, 0.501 * std::pow(10, -static_cast<double>(decimal_count)));
+}
+
+// Rejects a row that has only a label such as "Total" and numbers, of which one is the sum or the mean of the rows
+// above it. That identifies a summary whichever rows follow.
+void check_no_computed_summary(std::span<const SheetRow> rows, const std::string& path) {
+  std::map<size_t, ColumnSum> sums;  // By column.
+  for (const SheetRow& row : rows) {
+    const auto label = std::ranges::find_if_not(row.cells, &std::string::empty);
+    if (label == row.cells.end() || is_statistic_label(*label)) continue;
+    const bool may_be_summary =
+        is_summary_label(*label) && std::all_of(label + 1, row.cells.end(), has_only_number_characters);
+    for (size_t column = 0; column < row.cells.size(); ++column) {
+      const auto number = parse_rounded_number(row.cells[column]);
+      if (!number) continue;
+      if (may_be_summary && sums[column].is_summarized_by(number->first, number->second)) {
+        reject_at(format_location(path, row.line),
+                  "the row starts with {} and {} is the sum or mean of the rows above, so it may be a summary; delete "
+                  "it, or move it to the top if it is data",
+                  quote_text(*label), quote_text(row.cells[column]));
+      }
+      sums[column].add_number(number->first);
+    }
+  }
 }
 
 // Rejects a row whose first filled cell is a label such as "Total", if it has fewer filled cells than another row, or
@@ -149,6 +211,11 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
                 quote_text(*label));
     }
   }
+  // A label that several rows have is a value, except for subtotals.
+  if (std::ranges::any_of(label_counts, [](const auto& entry) {
+        return entry.second == 1 || normalize_axis_name(entry.first) == "subtotal";
+      }))
+    check_no_computed_summary(rows, path);
 }
 
 }  // namespace

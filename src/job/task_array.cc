@@ -1,6 +1,7 @@
 #include "job/task_array.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -213,20 +214,50 @@ class ArrayTemplates {
   TupleMap<uint32_t> templates_;  // By the values of `axes_`.
 };
 
-// Suggests the value of `axis` of which `word` may be a misspelling, or returns "". Short codes and numbered values,
-// such as L1 and L2, are similar on purpose, and so are words that differ by a prefix, such as "male" and "female".
+// Whether `word` is a part of `value`, as "fail" is of "QC_failed", extends it, or has its stem, as "failure" has that
+// of "failed". A negation, as in "not_done", is another value.
+bool is_variant_of(const std::string& word, const std::string& value) {
+  constexpr size_t kMinStemBytes = 4;
+  constexpr size_t kMaxEndingBytes = 3;
+  const std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(value), absl::ByAnyChar("_-. "));
+  if (parts[0] == "not" || parts[0] == "non" || parts[0] == "no") return false;
+  const std::string lower_word = absl::AsciiStrToLower(word);
+  // So are words that differ only in their last letter, as "SITEA" and "SITEB" do.
+  if (word.size() == value.size() && value.starts_with(word.substr(0, word.size() - 1))) return false;
+  return std::ranges::any_of(parts, [&](const std::string& part) {
+    const size_t stem_bytes = std::ranges::mismatch(lower_word, part).in2 - part.begin();
+    return stem_bytes >= kMinStemBytes && std::ranges::all_of(part, absl::ascii_isalpha) &&
+           std::max(lower_word.size(), part.size()) <= stem_bytes + kMaxEndingBytes;
+  });
+}
+
+// Whether `word` has a capital letter after a small one, as "siteA" has. It is then a member of a series.
+bool has_inner_capital(std::string_view word) {
+  return std::ranges::adjacent_find(word, [](char first, char second) {
+           return absl::ascii_islower(first) && absl::ascii_isupper(second);
+         }) != word.end();
+}
+
+// Suggests the value of `axis` of which `word` may be a misspelling or a variant, or returns "". Short codes and
+// numbered values, such as L1 and L2, are similar on purpose, and so are words that differ by a prefix, such as "male"
+// and "female".
 std::string suggest_similar_word(AxisId axis, std::string_view word, const AxisSpace& space, const GraphData& data) {
   constexpr size_t kMinWordBytes = 4;
   if (word.size() < kMinWordBytes || !std::ranges::all_of(word, absl::ascii_isalpha)) return "";
   SpellingSuggester suggester(word);
+  std::string variant_suggestion;
   Assignment assignment(space.get_axis_count());
   Selection(space, {}, {axis}).for_each_match(&assignment, [&] {
     const std::string_view value = data.get_string(assignment[axis]);
-    // A word such as "siteA" is a member of a series.
-    if (value.starts_with(word[0]) && std::ranges::all_of(value.substr(1), absl::ascii_islower))
+    if (value.empty() || has_inner_capital(value)) return;
+    if (absl::ascii_tolower(value[0]) == absl::ascii_tolower(word[0]) &&
+        std::ranges::all_of(value, absl::ascii_isalpha) &&
+        (std::ranges::all_of(value.substr(1), absl::ascii_islower) || value.size() != word.size()))
       suggester.add_candidate(value);
+    if (!has_inner_capital(word) && is_variant_of(std::string(word), std::string(value)))
+      variant_suggestion = fmt::format("; did you mean {}?", quote_text(value));
   });
-  return suggester.format_suggestion();
+  return suggester.format_suggestion(variant_suggestion);
 }
 
 RowCondition parse_condition(std::string_view text, const AxisSpace& space, GraphBuilder* builder,

@@ -86,6 +86,20 @@ TEST(SampleSheetTest, AcceptsSheetWhoseRowsAreAllStatistics) {
   EXPECT_FALSE(read_cells("sample,reads\nN,5\nTotal,5").ok());
 }
 
+TEST(SampleSheetTest, RefusesSummaryWhicheverRowsFollow) {
+  for (const char* rows :
+       {"a,5\nb,7\nTotal,99\nCV,0.2", "a,5\nb,7\nTotal,12\nSkewness,0", "a,5\nb,7\nTotal,12\nNote,by hand",
+        "a,1\nb,2.1\nMean,1.6\nQ1,1.2", "a,\"1,500\"\nb,700\nSum,\"2,200\"\nQ1,1", "a,40%\nb,60%\nTotal,100%\nQ1,1",
+        "a,5\nb,7\nSubtotal,12\nc,1\nSubtotal,1"}) {
+    EXPECT_THAT(get_message(read_cells(std::string("sample,reads\n") + rows).status()),
+                testing::StartsWith("s.csv:4: the row starts with"))
+        << rows;
+  }
+  for (const char* rows : {"polyA,5\nribo,7\ntotal,9\nsmall,4", "polyA,1\nribo,1\ntotal,1\nsmall,1",
+                           "a,0\nb,0\ntotal,0\nc,0", "polyA,1\npolyA,2\ntotal,3\ntotal,4"})
+    EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 5) << rows;
+}
+
 TEST(SampleSheetTest, AcceptsTotalAsValue) {
   for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2", "a,1\nN,2"})
     EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;

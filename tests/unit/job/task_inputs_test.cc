@@ -166,6 +166,33 @@ TEST_F(TaskInputsTest, MisspelledExcludedValueIsRefused) {
   }
 }
 
+TEST_F(TaskInputsTest, VariantOfExcludedValueIsRefused) {
+  const auto make_task = [&](std::string_view value, std::string_view excluded_value) {
+    write_text("s.csv", fmt::format("sample,status\nS1,ok\nS2,{}\n", value));
+    return make_job(fmt::format("tasks.t = {{for = 'sample', where = 'status!={}', command = 'x'}}", excluded_value));
+  };
+  using Values = std::pair<const char*, const char*>;
+  for (const auto& [value, excluded_value] : {Values{"failed", "fail"},
+                                              {"FAIL", "failed"},
+                                              {"failed", "failure"},
+                                              {"QC_failed", "fail"},
+                                              {"FAILED", "FAILD"},
+                                              {"Failed", "faild"}}) {
+    EXPECT_THAT(get_error("job.toml", make_task(value, excluded_value)),
+                HasSubstr(fmt::format(R"(did you mean "{}"?)", value)));
+  }
+  for (const auto& [value, excluded_value] : {Values{"siteA", "siteB"},
+                                              {"SITEA", "SITEB"},
+                                              {"untreated", "treated"},
+                                              {"not_done", "done"},
+                                              {"control", "contaminated"},
+                                              {"batch1", "batch"},
+                                              {"PASS", "FAIL"}}) {
+    load_job("job.toml", make_task(value, excluded_value));
+    EXPECT_THAT(get_task_names(), ElementsAre("t/S1", "t/S2"));
+  }
+}
+
 TEST_F(TaskInputsTest, JoinDoesNotDependOnOrderOfSheets) {
   write_text("s.csv", "sample\nS1\nS2\n");
   write_text("p.csv", "sample,family,phenotype\nS1,F1,case\n");
