@@ -6,7 +6,7 @@
 **Cause.** The first assignment anywhere in the text ended the search for uses, and `read` counted at any position of a line.
 
 **Fix.** `ShellScopes` follows quotes, comments, subshells and here-documents, and an assignment lasts only for its scope or command.
-`read` and `for` must be the first word. An assignment in a branch, a function or a pipeline still counts for the rest of its scope.
+`read` and `for` must be the first word. Branches, functions and pipelines have [their own rule](bug-conditional-assignment-hides-column.md).
 
 **Cost.** A few more jobs are refused for a column that they really expand.
 

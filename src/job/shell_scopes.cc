@@ -19,23 +19,6 @@ bool starts_program(std::string_view word) {
   return name_end == word.end() || !is_in(*name_end, "=<>");
 }
 
-bool starts_with_word(std::string_view text, std::string_view word) {
-  return text.starts_with(word) && (text.size() == word.size() || is_in(text[word.size()], "\0\n\t ;&|)<>`"sv));
-}
-
-// Ignores the blanks at the end of `text`.
-bool ends_with_word(std::string_view text, std::string_view word) {
-  text = text.substr(0, text.find_last_not_of(" \t") + 1);
-  return text.ends_with(word) &&
-         (text.size() == word.size() || !is_word_character(text[text.size() - word.size() - 1]));
-}
-
-bool is_command_start(std::string_view before) {
-  const size_t last = before.find_last_not_of(" \t");
-  return last == before.npos || is_in(before[last], "\0\n;&|(){'`"sv) || ends_with_word(before, "do") ||
-         ends_with_word(before, "then") || ends_with_word(before, "else");
-}
-
 }  // namespace
 
 void ShellScopes::advance_to(size_t position) {
@@ -43,8 +26,10 @@ void ShellScopes::advance_to(size_t position) {
     scan_character();
     for (; scopes_.size() > 1 && position_ >= scopes_.back().end; scopes_.pop_back()) {
       if (const Scope& scope = scopes_.back(); scope.is_single_quoted) {
-        scopes_[scopes_.size() - 2].is_assigned_in_word =
-            scope.is_assigned || scope.command_assignment == AssignmentKind::kLeading;
+        Scope& enclosing = scopes_[scopes_.size() - 2];
+        enclosing.is_assigned_in_word = scope.is_assigned || scope.command_assignment == AssignmentKind::kLeading;
+        enclosing.is_always_assigned_in_word =
+            scope.branches.is_assigned() || scope.command_assignment == AssignmentKind::kLeading;
       }
       if (position_ == scopes_.back().end && text_.substr(position_).starts_with('\'')) ++position_;
     }
@@ -55,6 +40,7 @@ void ShellScopes::add_assignment(AssignmentKind kind) {
   auto enclosing = scopes_.rbegin();
   for (; enclosing->kind == ScopeKind::kExpression; ++enclosing) {
     enclosing->is_assigned = true;
+    enclosing->branches.add_assignment();
     kind = AssignmentKind::kForScope;
   }
   Scope& scope = *enclosing;
@@ -62,6 +48,7 @@ void ShellScopes::add_assignment(AssignmentKind kind) {
     scope.is_assigned_for_program = true;
   } else if (kind == AssignmentKind::kForScope) {
     scope.is_assigned = true;
+    scope.branches.add_assignment();
   } else {
     scope.command_assignment = kind;
   }
@@ -73,9 +60,15 @@ bool ShellScopes::is_assigned(bool is_escaped) const {
          (is_escaped && (scope.is_assigned_for_program || scope.command_assignment != AssignmentKind::kNone));
 }
 
+bool ShellScopes::is_always_assigned(bool is_escaped) const {
+  const Scope& scope = scopes_.back();
+  return scope.branches.is_assigned() || scope.command_assignment == AssignmentKind::kLeading ||
+         (is_escaped && (scope.is_assigned_for_program || scope.command_assignment != AssignmentKind::kNone));
+}
+
 void ShellScopes::end_command() {
-  Scope& scope = scopes_.back();
-  scope.is_assigned |= std::exchange(scope.command_assignment, AssignmentKind::kNone) == AssignmentKind::kLeading;
+  if (std::exchange(scopes_.back().command_assignment, AssignmentKind::kNone) == AssignmentKind::kLeading)
+    add_assignment(AssignmentKind::kForScope);
 }
 
 // `word` is the text from the present character on.
@@ -90,7 +83,9 @@ void ShellScopes::open_scope(ScopeKind kind, size_t end, char closing_character,
                      .closing_character = closing_character,
                      .kind = kind,
                      .is_assigned = is_assigned(is_literal),
-                     .is_assigned_for_program = is_assigned(/*is_escaped=*/true),
+                     .branches = ShellBranches(is_always_assigned(is_literal)),
+                     .is_literal = is_literal || scopes_.back().is_literal,
+                     .is_assigned_for_program = is_always_assigned(/*is_escaped=*/true),
                      .is_in_document = scopes_.back().is_in_document});
 }
 
@@ -126,10 +121,14 @@ void ShellScopes::scan_character() {
   const bool is_script = scope.kind == ScopeKind::kScript;
   const std::string_view before = text_.substr(0, position_ - 1);
   if (is_script) track_case_commands(before, text_.substr(before.size()));
-  if (is_in(character, "\n\t ;&|")) scope.is_assigned_in_word = false;
+  if (is_in(character, "\n\t ;&|")) scope.is_assigned_in_word = scope.is_always_assigned_in_word = false;
+  if (is_script && is_in(character, "\n;&|")) end_command();
+  if (is_script) scope.branches.scan_character(before, text_.substr(before.size()));
   if (character == '\0') {
     scopes_.resize(1);
-    scopes_[0] = {.end = text_.size(), .is_assigned = is_assigned(/*is_escaped=*/true)};
+    scopes_[0] = {.end = text_.size(),
+                  .is_assigned = is_assigned(/*is_escaped=*/true),
+                  .branches = ShellBranches(is_always_assigned(/*is_escaped=*/true))};
   } else if (scope.kind == ScopeKind::kComment) {
     return;
   } else if (character == scope.closing_character && (character != ')' || scope.case_depth == 0)) {
@@ -151,17 +150,18 @@ void ShellScopes::scan_character() {
     return;
   } else if (character == '\'') {
     const bool is_assigned_in_word = scope.is_assigned_in_word;
+    const bool is_always_assigned_in_word = scope.is_always_assigned_in_word;
     open_scope(ScopeKind::kScript, text_.find_first_of("'\0"sv, position_), '\0', /*is_literal=*/true);
     scopes_.back().is_single_quoted = true;
     scopes_.back().is_assigned |= is_assigned_in_word;
+    if (is_always_assigned_in_word) scopes_.back().branches.add_assignment();
   } else if (character == '#' && is_in(previous, "\0\n\t ;"sv)) {
     open_scope(ScopeKind::kComment, text_.find('\n', position_), '\0');
   } else if (character == '<' && previous == '<' && !scope.is_in_document &&
              !text_.substr(0, position_).ends_with("<<<")) {
     parse_document_delimiter(rest);
-  } else if (is_in(character, "\n;&|")) {
-    end_command();
-    if (character == '\n' && !scope.document_delimiter.empty()) open_document();
+  } else if (character == '\n' && !scope.document_delimiter.empty()) {
+    open_document();
   } else if (is_in(character, " \t") && scope.command_assignment == AssignmentKind::kLeading && starts_program(rest)) {
     scope.command_assignment = AssignmentKind::kForCommand;
   }

@@ -4,6 +4,8 @@
 #include <string_view>
 #include <vector>
 
+#include "job/shell_branches.h"
+
 namespace handoff {
 
 enum class AssignmentKind {
@@ -23,8 +25,12 @@ class ShellScopes {
   // `position` must not decrease.
   void advance_to(size_t position);
   void add_assignment(AssignmentKind kind);
-  // Whether an expansion at the present position gets an assigned value. `is_escaped` is for \$NAME.
+  // Whether an expansion at the present position may get an assigned value. `is_escaped` is for \$NAME.
   bool is_assigned(bool is_escaped) const;
+  // Whether it does so whichever branches have run.
+  bool is_always_assigned(bool is_escaped) const;
+  // Whether the present position is in text that is passed on unexpanded, as to another shell.
+  bool is_literal() const { return scopes_.back().is_literal; }
 
  private:
   enum class ScopeKind {
@@ -39,6 +45,8 @@ class ShellScopes {
     char closing_character = '\0';  // Ends it earlier. NUL: none.
     ScopeKind kind = ScopeKind::kScript;
     bool is_assigned = false;
+    ShellBranches branches{};
+    bool is_literal = false;
     bool is_assigned_for_program = false;  // By an enclosing command, for text that only its program expands.
     AssignmentKind command_assignment = AssignmentKind::kNone;
     std::string_view document_delimiter;  // Of a here-document that starts after this line.
@@ -46,7 +54,8 @@ class ShellScopes {
     bool is_in_document = false;
     bool is_single_quoted = false;
     bool is_assigned_in_word = false;  // By single-quoted text of the present word, whose later parts continue it.
-    int case_depth = 0;                // In a `case` command, a closing parenthesis ends a pattern.
+    bool is_always_assigned_in_word = false;
+    int case_depth = 0;  // In a `case` command, a closing parenthesis ends a pattern.
   };
 
   void scan_character();

@@ -103,6 +103,7 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
 VariableUse find_variable_use(std::string_view arguments, std::string_view name) {
   VariableUse use = VariableUse::kNone;
   ShellScopes scopes(arguments);
+  const bool has_nounset = arguments.find("\0-euo\0"sv) != arguments.npos && arguments.find("set +") == arguments.npos;
   for_each_occurrence(arguments, name, [&](std::string_view before, std::string_view after) {
     scopes.advance_to(before.size());
     if (!is_expansion(before)) {
@@ -111,7 +112,10 @@ VariableUse find_variable_use(std::string_view arguments, std::string_view name)
         scopes.add_assignment(kind);
       return true;
     }
-    if (scopes.is_assigned(/*is_escaped=*/before.substr(0, before.rfind('$')).ends_with('\\'))) return true;
+    const bool is_escaped = before.substr(0, before.rfind('$')).ends_with('\\');
+    // If the assignment has not run, the shell fails at this expansion, so no wrong value is possible.
+    const bool fails_if_unset = has_nounset && !is_escaped && !scopes.is_literal() && !has_default(before, after);
+    if (fails_if_unset ? scopes.is_assigned(is_escaped) : scopes.is_always_assigned(is_escaped)) return true;
     use = has_default(before, after) ? VariableUse::kWithDefault : VariableUse::kRequired;
     return use == VariableUse::kRequired;
   });

@@ -29,7 +29,7 @@ TEST(VariableUseTest, AssignmentThatReachesExpansionIsNoUse) {
        {"lane=1", "lane='a b'  # It's a comment.", "lane=1 other=2", "lane=$(echo a b)", "lane=${x:-a b}", "lane=(a b)",
         "lane=\"a b\"; true", "export lane=1", "IFS=, read -r x lane < f", "printf -v lane x", "{ lane=1; }",
         "for ((lane = 0; lane < 2; ++lane)); do true; done", "cat <<EOF\nit's (\nEOF\nlane=1", "echo '' \\'; lane=1",
-        "case x in x) lane=1 ;; esac", "x=$((1 << 2))\nlane=1", "cat <<< x\nlane=1", "echo ${#x} $#; lane=1"}) {
+        "case x in *) lane=1 ;; esac", "x=$((1 << 2))\nlane=1", "cat <<< x\nlane=1", "echo ${#x} $#; lane=1"}) {
     EXPECT_EQ(find_use(line + "\necho ${lane:-0} \"$(echo $lane)\""), VariableUse::kNone) << line;
   }
   for (const std::string script :

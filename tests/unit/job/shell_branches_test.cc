@@ -1,0 +1,89 @@
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "job/variable_use.h"
+
+namespace handoff {
+namespace {
+
+using namespace std::string_literals;
+
+VariableUse find_use(const std::string& script) { return find_variable_use("bash\0-c\0"s + script + '\0', "lane"); }
+
+TEST(ShellBranchesTest, AssignmentThatMayNotRunLeavesUse) {
+  const auto find_strict_use = [](const std::string& script) {
+    return find_variable_use("bash\0-euo\0pipefail\0-c\0"s + script + '\0', "lane");
+  };
+  for (const std::string line : {"if false; then lane=1; fi",
+                                 "if a\nthen\n  lane=1\nelif b; then\n  lane=2\nfi",
+                                 "if a; then b; else lane=1; fi",
+                                 "if a; then b; elif read lane; then c; else d; fi",
+                                 "if a; then if b; then lane=1; fi; else lane=2; fi",
+                                 "f() { lane=1; }",
+                                 "function f {\n lane=1\n}",
+                                 "f ()\n{\n local lane=1\n}",
+                                 "echo 1 | read lane",
+                                 "echo 1 |\n read lane",
+                                 "read lane | cat",
+                                 "ls | while read lane; do a; done",
+                                 "{ lane=1; } | cat",
+                                 "a |& read lane",
+                                 "a && lane=1",
+                                 "a ||\n lane=1",
+                                 "a && { b; lane=1; }",
+                                 "lane=1 &",
+                                 "{ lane=1; } &",
+                                 "case x in x) lane=1 ;; esac",
+                                 "case x in x) a ;; *) lane=1 ;; esac",
+                                 "case x in x*) lane=1 ;; esac",
+                                 "case x in\n x) lane=1;;\n *) a\nesac",
+                                 "while a; do lane=1; done",
+                                 "for x in $y; do lane=1; done"}) {
+    EXPECT_EQ(find_strict_use(line + "\necho ${lane:-0}"), VariableUse::kWithDefault) << line;
+    EXPECT_EQ(find_use(line + "\necho $lane"), VariableUse::kRequired) << line;
+    EXPECT_EQ(find_strict_use(line + "\necho $lane"), VariableUse::kNone) << line;
+    EXPECT_EQ(find_strict_use("set +u\n" + line + "\necho $lane"), VariableUse::kRequired) << line;
+    EXPECT_EQ(find_strict_use("sh -c '" + line + "\necho $lane'"), VariableUse::kRequired) << line;
+  }
+  for (const std::string script : {"if a; then lane=1; else echo $lane; fi", "lane=1 | echo $lane",
+                                   "case x in x) lane=1;; y) echo $lane;; esac", "a && lane=1 || echo $lane"})
+    EXPECT_EQ(find_use(script), VariableUse::kRequired) << script;
+}
+
+TEST(ShellBranchesTest, AssignmentOnEveryPathIsNoUse) {
+  for (const std::string line : {"if a; then lane=1; else lane=2; fi",
+                                 "if a; then lane=1; elif b; then lane=2; else lane=3; fi",
+                                 "if read lane; then a; fi",
+                                 "while read lane; do a; done < f",
+                                 "for lane in 1; do a; done",
+                                 "case x in a|b) lane=1 ;; *) lane=2 ;; esac",
+                                 "case x in\n x) lane=1;;\n *) lane=2\nesac",
+                                 "lane=1 && a",
+                                 "a && lane=1 || lane=2",
+                                 "lane=1; a | b &",
+                                 "lane=1; if a; then b; fi",
+                                 "a | b; lane=1",
+                                 "a & lane=1",
+                                 "read lane 2>&1",
+                                 "read lane &> f",
+                                 "read lane >| f",
+                                 "f() { a; }; lane=1",
+                                 "lane=$(a | b)",
+                                 "a && b\nlane=1",
+                                 "if a; then b | c; fi  # or |\nlane=1",
+                                 "a &\nlane=1",
+                                 "lane=1 || a"}) {
+    EXPECT_EQ(find_use(line + "\necho ${lane:-0} $lane"), VariableUse::kNone) << line;
+  }
+  for (const std::string script :
+       {"if a; then lane=1; echo $lane; fi", "a && lane=1 && echo $lane", "f() { local lane=$1; echo $lane; }",
+        "ls | { read lane; echo $lane; }", "case x in a|b) lane=1; echo $lane;; esac",
+        "ls | while read lane; do if a; then b; fi; echo $(a) done; echo $lane; done",
+        "ls | while read lane; do\n a $lane | b $lane &\n c $lane\ndone", "a | awk '{ x; lane=1; print $lane }'"}) {
+    EXPECT_EQ(find_use(script), VariableUse::kNone) << script;
+  }
+}
+
+}  // namespace
+}  // namespace handoff
