@@ -46,6 +46,12 @@ class OwnChangeFinder {
     for_each_environment_path(graph_.get_environment_list(task), [&](std::string_view name, std::string_view path) {
       add_path(name, path, /*is_column=*/false);
     });
+    const StringId arguments = data.get_template(task).arguments;
+    const auto [entry, is_new] = command_paths_.try_emplace(arguments);
+    if (is_new) entry->second = list_command_paths(data.get_string(arguments));
+    for (const std::string_view path : entry->second) {
+      if (get_revision(path) != 0 && !is_directory(path)) add_path(path, path, /*is_column=*/false);
+    }
     return latest;
   }
 
@@ -84,6 +90,7 @@ class OwnChangeFinder {
   const bool has_spelling_change_;
   absl::flat_hash_map<std::string_view, bool> is_directory_;
   std::set<std::string_view> oversized_paths_;
+  absl::flat_hash_map<StringId, std::set<std::string_view>> command_paths_;  // By TaskTemplate::arguments.
 };
 
 void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::string, ExternalFileState>& states,
@@ -99,6 +106,7 @@ void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::s
 
 std::string ExternalChange::format_text() const {
   if (path.empty()) return fmt::format("the letter case of column {} has changed", variable);
+  if (variable == path) return fmt::format("file {}, which a command names, has changed", path);
   return fmt::format(
       "{} {} of {}{} {}", is_directory ? "directory" : "file", path, is_column ? "column " : "env.", variable,
       is_oversized ? fmt::format("has over {} entries, too many to compare", kMaxDirectoryEntryCount) : "has changed");

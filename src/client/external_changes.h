@@ -14,13 +14,14 @@
 namespace handoff {
 
 struct ExternalChange {
-  uint64_t revision = 0;  // As in ExternalFileState. UINT64_MAX if the manifest does not have the change yet.
-  std::string_view variable;
-  std::string_view path;  // Empty if the letter case of the column has changed.
-  bool is_column = true;  // Otherwise `variable` is from `env`.
+  uint64_t revision = 0;      // As in ExternalFileState. UINT64_MAX if the manifest does not have the change yet.
+  std::string_view variable;  // Equal to `path` for a path in the command.
+  std::string_view path;      // Empty if the letter case of the column has changed.
+  bool is_column = true;      // Otherwise `variable` is from `env`.
   bool is_directory = false;
   bool is_oversized = false;  // It is not known whether the directory has changed.
-  // Tasks often write to a directory or to a path in `env`, so its change needs --ignore-env or --rerun-env.
+  // Tasks often write to a directory or to a path in `env` or the command, so its change needs --ignore-env or
+  // --rerun-env.
   bool lacks_choice = false;
 
   std::string format_text() const;

@@ -182,8 +182,8 @@ absl::Status check_variables_chosen(const ResumedJob& resumed) {
   }
   if (example != nullptr) {
     return absl::FailedPreconditionError(fmt::format(
-        "results may be outdated, because {0}. Pass --rerun-env {1} to recompute them if tasks read what those "
-        "variables name, or --ignore-env {1} to keep them. The results directory remembers each name",
+        "results may be outdated, because {0}. Pass --rerun-env {1} to recompute them if tasks read those files, "
+        "or --ignore-env {1} to keep them. The results directory remembers each name",
         example->description, fmt::join(names, ",")));
   }
   names = resumed.changed_variables;

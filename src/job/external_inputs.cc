@@ -19,6 +19,7 @@
 #include "base/random.h"
 #include "job/names.h"
 #include "job/sample_sheet.h"
+#include "job/shell_branches.h"
 #include "protocol/exempt_variables.h"
 
 namespace handoff {
@@ -110,13 +111,25 @@ void read_file_state(const std::string& path, absl::FunctionRef<const PathSet&()
   file->modified_at_ns = get_modification_time(status);
 }
 
+// A command often names a directory only to work in it, and may name a result of its job.
+void read_command_file_state(const std::string& path, absl::FunctionRef<const PathSet&()> get_result_paths,
+                             ExternalFileRecord* file) {
+  std::error_code error;
+  if (!fs::is_regular_file(path, error)) return;
+  for (fs::path ancestor = fs::canonical(path, error); ancestor.has_relative_path();
+       ancestor = ancestor.parent_path()) {
+    if (get_result_paths().contains(ancestor.native())) return;
+  }
+  read_file_state(path, get_result_paths, file);
+}
+
 StringId append_string(std::string_view text, GraphData* data) {
   data->string_bytes += text;
   data->string_offsets.push_back(data->string_bytes.size());
   return data->string_offsets.size() - 2;
 }
 
-// Appends only the paths of `env` that have a state.
+// Appends only the paths of `env` and of commands that have a state.
 std::vector<ExternalFileRecord> read_path_states(const std::string& results_directory, GraphData* data) {
   absl::flat_hash_set<std::string_view> known_paths;
   std::vector<ExternalFileRecord> files;
@@ -126,12 +139,20 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
       files.push_back({.path = value});
   }
   absl::flat_hash_set<StringId> environments;
-  std::vector<std::string> environment_paths;
+  std::vector<std::string> other_paths;
   for (const TaskTemplate& source : data->templates) {
     if (!environments.insert(source.environment).second) continue;
     for_each_environment_path(data->get_string(source.environment), [&](std::string_view, std::string_view path) {
-      if (known_paths.insert(path).second) environment_paths.emplace_back(path);
+      if (known_paths.insert(path).second) other_paths.emplace_back(path);
     });
+  }
+  const size_t first_command_index = files.size() + other_paths.size();
+  absl::flat_hash_set<StringId> commands;
+  for (const TaskTemplate& source : data->templates) {
+    if (!commands.insert(source.arguments).second) continue;
+    for (const std::string_view path : list_command_paths(data->get_string(source.arguments))) {
+      if (known_paths.insert(path).second) other_paths.emplace_back(path);
+    }
   }
   if (known_paths.empty()) return files;
   std::once_flag has_result_paths;
@@ -141,15 +162,16 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
     return result_paths;
   };
   const size_t value_count = files.size();
-  files.resize(value_count + environment_paths.size());
+  files.resize(value_count + other_paths.size());
   run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
+    if (index >= first_command_index)
+      return read_command_file_state(other_paths[index - value_count], get_result_paths, &files[index]);
     read_file_state(
-        index < value_count ? std::string(data->get_string(files[index].path)) : environment_paths[index - value_count],
+        index < value_count ? std::string(data->get_string(files[index].path)) : other_paths[index - value_count],
         get_result_paths, &files[index]);
   });
   for (size_t index = value_count; index < files.size(); ++index) {
-    if (files[index].modified_at_ns != 0)
-      files[index].path = append_string(environment_paths[index - value_count], data);
+    if (files[index].modified_at_ns != 0) files[index].path = append_string(other_paths[index - value_count], data);
   }
   std::erase_if(files, [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; });
   return files;
@@ -183,6 +205,28 @@ void for_each_environment_path(std::string_view environment,
     if (variable.substr(name.size()).starts_with("=/") && !is_exempt_variable(std::string(name)))
       function(name, variable.substr(name.size() + 1));
   }
+}
+
+std::set<std::string_view> list_command_paths(std::string_view arguments) {
+  using namespace std::string_view_literals;
+  constexpr std::string_view kDelimiters = "\0\t\n \"'`;&|()<>=,:"sv;
+  std::set<std::string_view> paths;
+  std::set<std::string_view> written_paths;
+  for (size_t start = 0, end = 0; (start = arguments.find('/', end)) != arguments.npos;) {
+    end = std::min(arguments.find_first_of(kDelimiters, start), arguments.size());
+    const std::string_view path = arguments.substr(start, end - start);
+    if ((start > 0 && kDelimiters.find(arguments[start - 1]) == kDelimiters.npos) ||
+        path.find_first_of("$*?[{\\") != path.npos || path.starts_with("//") || path.starts_with("/proc/") ||
+        path.starts_with("/sys/") || path.starts_with("/dev/"))
+      continue;
+    std::string_view before = arguments.substr(0, start);
+    before = before.substr(0, before.find_last_not_of("\0\t \"'"sv) + 1);
+    const bool is_written = before.ends_with('>') || ends_with_word(before, "tee") ||
+                            ends_with_word(before, "tee -a") || ends_with_word(before, "touch");
+    (is_written ? written_paths : paths).insert(path);
+  }
+  for (const std::string_view path : written_paths) paths.erase(path);
+  return paths;
 }
 
 void add_external_inputs(const std::string& results_directory, GraphData* data) {

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,9 +27,14 @@ std::string make_spelling_key(const GraphData& data, const TaskTemplate& task_te
 void for_each_environment_path(std::string_view environment,
                                absl::FunctionRef<void(std::string_view, std::string_view)> function);
 
+// Returns the words of the list `arguments` that are literal absolute paths, without those that it redirects to or
+// passes to `tee` or `touch`, and those of the kernel's file systems.
+std::set<std::string_view> list_command_paths(std::string_view arguments);
+
 // Sets `data->external_files` to the spelling of each column, and to each regular file and directory whose absolute
-// path is a value of a task or of its `env`. The job's results in `results_directory`, which may be empty, do not count
-// for a directory. Appends only strings that are the paths of those records.
+// path is a value of a task or of its `env`, and to each regular file of list_command_paths. The job's results in
+// `results_directory`, which may be empty, do not count for a directory. Appends only strings that are the paths of
+// those records.
 void add_external_inputs(const std::string& results_directory, GraphData* data);
 
 // Adds the absolute form of `path` to `data->source_paths`, unless it names nothing, as for a job from a string.

@@ -1,4 +1,4 @@
-"""--resume keeps a stale result after a change of a file that only the text of the command names.
+"""--resume keeps a stale result after a change of a file whose path the command computes.
 
 With --control, the files stay unchanged.
 """
@@ -15,7 +15,7 @@ def show_bug(cluster):
     outputs = 'outputs = ["x"]\nresults = ["x"]'
     job = f"""
         [tasks.command]
-        command = "cp {data}/reads out/x"
+        command = "cd {data}; cp reads $OLDPWD/out/x"
         {outputs}
     """
     run_job(cluster, job)
