@@ -104,7 +104,7 @@ struct JobComparison {
 };
 
 struct PreparedJob {
-  ResumedJob resumed;  // Without --resume, only `job` is set.
+  ResumedJob resumed;  // Without --resume and --only, only `job` is set.
   std::string token = generate_submit_token();
   std::shared_ptr<ResultClaim> claim;                                 // Null without --results.
   ChangeStamps stamps;                                                // Of the existing results, before any was read.
@@ -260,6 +260,16 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   return resumed;
 }
 
+// Plans a job with --only and without --resume, whose results are absent. It uses the current results upstream. One
+// that a change outside the job may have outdated is recomputed without a choice, because it is not replaced.
+absl::StatusOr<ResumedJob> plan_selection(const CommonArguments& common, const JobArguments& arguments,
+                                          const CompiledJob& job, Manifest* manifest) {
+  ResumeOptions options{.reruns_checks = true};
+  HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
+  const std::jthread notice = schedule_notice("computing the checksums of the results");
+  return plan_resume(job, arguments.results_directory, manifest, options);
+}
+
 absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common, const JobArguments& arguments,
                                                    const PreparedJob& prepared) {
   HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
@@ -332,19 +342,13 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
     HANDOFF_RETURN_IF_ERROR(check_unclaimed_jobs(*client, *prepared.claim, *prepared.manifest));
     HANDOFF_RETURN_IF_ERROR(record_ended_jobs(*client, directory, prepared.manifest));
   }
-  if (arguments.resume) {
+  if (!arguments.resume) HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
+  if (arguments.resume || (job.complete_graph != nullptr && !prepared.manifest->results.empty())) {
     for (const std::string& path : list_results(job.complete_graph ? *job.complete_graph : *job.graph))
       prepared.stamps[path] = compute_change_stamp(directory / path);
-    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, resume_job(common, arguments, job, prepared.manifest.get()));
+    const auto plan_job = arguments.resume ? resume_job : plan_selection;
+    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_job(common, arguments, job, prepared.manifest.get()));
     set_result_times(prepared.resumed.raised_times_ns);
-  } else {
-    HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
-    if (job.complete_graph != nullptr && !prepared.manifest->results.empty()) {
-      ResumeOptions options;
-      HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
-      HANDOFF_RETURN_IF_ERROR(
-          protect_unselected_results(*prepared.manifest, directory, options, &prepared.resumed.job));
-    }
   }
   for (const ClaimRecord& other_claim : other_claims)
     HANDOFF_RETURN_IF_ERROR(check_concurrent_job(job, *prepared.manifest, other_claim));

@@ -48,6 +48,7 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const st
       is_skipped_(graph.get_task_count()) {
   is_selected_.resize(graph.get_task_count(), true);
   find_records(results_directory, options.inspects_all_results);
+  if (options.reruns_checks) std::ranges::replace(check_states_, State::kCurrent, State::kUnrecorded);
   compare_external_files();
   verify_results(results_directory, options.reads_results);
   select_skipped_tasks();

@@ -32,6 +32,7 @@ struct ResumeOptions {
   bool explains_tasks = false;
   bool reads_results = true;          // Otherwise every result is assumed to have its recorded bytes.
   bool inspects_all_results = false;  // Also those that no selected task descends from.
+  bool reruns_checks = false;         // Even those that have succeeded.
 };
 
 bool is_log(const JobGraph& graph, ObjectIndex object);

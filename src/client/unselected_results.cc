@@ -6,8 +6,6 @@
 
 #include <ranges>
 
-#include "job/resumed_graph.h"
-
 namespace handoff {
 
 absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& manifest,
@@ -60,17 +58,6 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
                   "Add --only={} "
                   "to recompute those too, or move them away. If the difference does not matter, set rerun=equivalent",
                   varying_task_name, fmt::join(names, " --only=")));
-}
-
-absl::Status protect_unselected_results(const Manifest& manifest, const std::filesystem::path& results_directory,
-                                        const ResumeOptions& options, CompiledJob* job) {
-  const std::vector<bool> is_skipped = find_unneeded_tasks(*job->complete_graph, job->is_selected);
-  std::vector<uint64_t> digests(is_skipped.size());
-  HANDOFF_RETURN_IF_ERROR(protect_unselected_results(*job->complete_graph, manifest, results_directory, options,
-                                                     job->is_selected, is_skipped, &digests));
-  if (std::ranges::all_of(digests, std::logical_not())) return absl::OkStatus();
-  HANDOFF_ASSIGN_OR_RETURN(job->graph, make_resumed_graph(*job->graph, is_skipped, {}, std::move(digests)));
-  return absl::OkStatus();
 }
 
 absl::Status check_concurrent_job(const CompiledJob& job, const Manifest& manifest, const ClaimRecord& other_claim) {

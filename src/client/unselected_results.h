@@ -14,10 +14,6 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
                                         const std::vector<bool>& is_selected, const std::vector<bool>& is_skipped,
                                         std::vector<uint64_t>* expected_digests);
 
-// Does that for a job with --only that is not resumed.
-absl::Status protect_unselected_results(const Manifest& manifest, const std::filesystem::path& results_directory,
-                                        const ResumeOptions& options, CompiledJob* job);
-
 // Fails if the planned `job`, which has --only, and the live job of `other_claim` may make their results from different
 // runs of a task. `manifest` must be the one of the plan, and must have been read after the claim.
 absl::Status check_concurrent_job(const CompiledJob& job, const Manifest& manifest, const ClaimRecord& other_claim);

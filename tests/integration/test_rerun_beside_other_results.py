@@ -48,14 +48,30 @@ def test_only_protects_a_result_after_a_variable_has_changed(results, tmp_path, 
 
 
 def test_rejected_rerun_leaves_intact_results_current(cluster, results):
-    job = cluster.write_job(SPLIT_JOB.replace('split = { outputs = "o",', 'split = { outputs = "o", results = "o",'))
-    command = ["run", job, "--results", results]
+    job_text = SPLIT_JOB.replace('split = { outputs = "o",', 'split = { outputs = ["o", "p"], results = "o",')
+    job_text = job_text.replace("> out/o", "| tee out/p > out/o")
+    job_text += 'tasks.audit = { inputs = "split/p", outputs = "o", results = "o", command = "touch out/o" }'
+    command = ["run", cluster.write_job(job_text), "--results", results]
     cluster.run(*command, "--only=split", "--only=train")
     delivered = read_tree(results)
-    assert "its outputs differ" in cluster.run(*command, "--only=test", exit_code=1).stderr
+    assert "its outputs differ" in cluster.run(*command, "--only=audit", exit_code=1).stderr
     cluster.run(*command, "--only=test", "--resume")
-    cluster.run(*command, "--resume")
+    cluster.run(*command, "--only=split", "--only=train", "--only=test", "--resume")
     assert read_tree(results) == delivered | {"test/o": delivered["split/o"]}
+
+
+@pytest.mark.parametrize("command", ["run", "submit"])
+def test_only_without_resume_uses_current_results_upstream(cluster, results, tmp_path, command):
+    job_text = SPLIT_JOB.replace('split = { outputs = "o",', 'split = { outputs = "o", results = "o",')
+    job_text += f'tasks.check = {{ inputs = "split/o", command = "cat in/split/o >> {tmp_path}/checked" }}'
+    arguments = [cluster.write_job(job_text), "--results", results]
+    cluster.run("run", *arguments, "--only=split", "--only=check")
+    content = (results / "split/o").read_text()
+    cluster.run(command, *arguments, "--only=test", "--only=check")
+    cluster.run("collect", 2, "--results", results)
+    assert read_tree(results) == {"split/o": content, "test/o": content}
+    assert (tmp_path / "checked").read_text() == 2 * content
+    assert "already exists" in cluster.run(command, *arguments, "--only=test", exit_code=2).stderr
 
 
 def test_repeated_reproduce_discards_the_download_of_a_replaced_result(cluster, results, tmp_path):
