@@ -18,3 +18,6 @@ found. If all rows are labels, only a last row with the only summary label is re
 so a labelled row is now refused wherever it stands if one of its numbers is the sum or the mean of two or more rows above. A sample
 named `total` that matches by chance has to move to the top. A `Total` that is not the sum, is full and precedes an unknown label
 is still a sample: it equals a sheet of the libraries `polyA`, `total` and `small`. Test: `RefusesSummaryWhicheverRowsFollow`.
+
+**Units and missing values.** A tester (a model) found that `Total,NA,3` and `Total,3 Gb` became samples. Both now count as numbers.
+Test: `RefusesSummaryWithUnitsAndMissingValues`.

@@ -101,6 +101,19 @@ bool has_only_number_characters(const std::string& cell) {
   return cell.find_first_not_of("0123456789.,+-eE% ") == cell.npos;
 }
 
+// Returns `cell` without a unit, as in "3 Gb" or "30x", and an empty string for a missing value such as NA.
+std::string remove_unit(const std::string& cell) {
+  constexpr std::string_view kMissingValues[] = {"na", "n/a", "nan", "null", "none"};
+  if (std::ranges::count(kMissingValues, absl::AsciiStrToLower(cell)) > 0) return "";
+  const auto last_digit = std::find_if(cell.rbegin(), cell.rend(), absl::ascii_isdigit);
+  const std::string unit(last_digit.base(), cell.end());
+  const bool is_unit = unit.starts_with(' ') ? std::ranges::all_of(unit.substr(1), absl::ascii_isalpha)
+                                             : unit.find_first_not_of("kKMGTibBpxX") == unit.npos;
+  return is_unit && last_digit != cell.rend() ? std::string(cell.begin(), last_digit.base()) : cell;
+}
+
+bool is_summary_value(const std::string& cell) { return has_only_number_characters(remove_unit(cell)); }
+
 bool is_summary_label(std::string_view cell) {
   constexpr std::string_view kLabels[] = {"total", "totals",  "subtotal", "grand_total",
                                           "sum",   "average", "mean",     "median"};
@@ -159,10 +172,9 @@ void check_no_computed_summary(std::span<const SheetRow> rows, const std::string
   for (const SheetRow& row : rows) {
     const auto label = std::ranges::find_if_not(row.cells, &std::string::empty);
     if (label == row.cells.end() || is_statistic_label(*label)) continue;
-    const bool may_be_summary =
-        is_summary_label(*label) && std::all_of(label + 1, row.cells.end(), has_only_number_characters);
+    const bool may_be_summary = is_summary_label(*label) && std::all_of(label + 1, row.cells.end(), is_summary_value);
     for (size_t column = 0; column < row.cells.size(); ++column) {
-      const auto number = parse_rounded_number(row.cells[column]);
+      const auto number = parse_rounded_number(remove_unit(row.cells[column]));
       if (!number) continue;
       if (may_be_summary && sums[column].is_summarized_by(number->first, number->second)) {
         reject_at(format_location(path, row.line),
@@ -195,7 +207,7 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   const auto is_labelled = [&](const SheetRow& row) {
     const auto label = find_label(row);
     return label != row.cells.end() && (is_summary_label(*label) || is_statistic_label(*label)) &&
-           std::all_of(label + 1, row.cells.end(), has_only_number_characters);
+           std::all_of(label + 1, row.cells.end(), is_summary_value);
   };
   if (std::ranges::all_of(rows, is_labelled) && !rows.empty()) {
     // The labels are the values of a parameter, unless the last row has the only summary label.

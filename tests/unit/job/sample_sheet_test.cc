@@ -100,6 +100,17 @@ TEST(SampleSheetTest, RefusesSummaryWhicheverRowsFollow) {
     EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 5) << rows;
 }
 
+TEST(SampleSheetTest, RefusesSummaryWithUnitsAndMissingValues) {
+  for (const char* rows : {"a,M,1\nb,F,2\nTotal,NA,3", "a,1 Gb,1\nb,2 Gb,1\nTotal,3 Gb,n/a",
+                           "a,1,10x\nb,1,20x\nMean,1,15x", "a,M,1 Gb\nb,F,2 Gb\nTotal,NA,3 Gb\nQ1,NA,1 Gb"}) {
+    EXPECT_THAT(get_message(read_cells(std::string("sample,x,y\n") + rows).status()),
+                testing::StartsWith("s.csv:4: the row starts with"))
+        << rows;
+  }
+  for (const char* rows : {"a,1.fq\ntotal,2.fq", "a,L1\ntotal,L2", "a,1A\ntotal,2A", "a,F\ntotal,M"})
+    EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;
+}
+
 TEST(SampleSheetTest, AcceptsTotalAsValue) {
   for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2", "a,1\nN,2"})
     EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;
