@@ -121,6 +121,8 @@ void read_command_file_state(const std::string& path, absl::FunctionRef<const Pa
     if (get_result_paths().contains(ancestor.native())) return;
   }
   read_file_state(path, get_result_paths, file);
+  // All empty files have the same content. Markers and locks are touched often.
+  if (file->size_bytes == 0 && file->modified_at_ns != 0) file->modified_at_ns = 1;
 }
 
 StringId append_string(std::string_view text, GraphData* data) {

@@ -38,7 +38,9 @@ def test_ignored_file_keeps_results_and_hides_no_other_file(cluster, results, tm
 def test_files_that_the_job_writes_are_no_change(cluster, results, tmp_path):
     for name in ("log", "copy", "marker"):
         (tmp_path / name).write_text("old")
+    (tmp_path / "lock").touch()
     command = (
+        f"truncate -s 0 {tmp_path}/lock; "
         f"echo a >> {tmp_path}/log; wc {tmp_path}/log | tee -a '{tmp_path}/copy'; touch {tmp_path}/marker; "
         f"ls {tmp_path} {results}/split/x /proc/uptime || true; echo $HANDOFF_JOB_ID > out/x"
     )
