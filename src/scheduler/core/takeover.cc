@@ -70,8 +70,9 @@ class SourceFinder {
       if (entry == held_tasks.end() || job_.is_upload(task) || job_.graph->is_outdated_in_held_job(task)) continue;
       const TaskIndex source = entry->second;
       const uint64_t expected_digest = job_.graph->get_expected_digest(task);
+      // Equal fingerprints imply equal declared outputs. The logs follow those, and only kept ones can be adopted.
       if (can_adopt_rerun_mode(job_.graph->get_settings(task).rerun, held_job_.graph->get_settings(source).rerun) &&
-          job_.graph->get_output_count(task) == held_job_.graph->get_output_count(source) &&
+          job_.graph->get_output_count(task) <= held_job_.graph->get_output_count(source) &&
           (expected_digest == 0 || expected_digest == compute_committed_digest(held_job_, source))) {
         sources_[task] = source;
       }
@@ -259,6 +260,7 @@ void raise_modification_times(const Job& job, TaskIndex task, const Job& held_jo
 
 void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, TaskIndex source) {
   std::vector<ObjectRow> outputs = copy_output_rows(held_job, source);
+  outputs.resize(job.graph->get_output_count(task));
   std::vector<uint64_t> sizes;
   for (ObjectRow& output : outputs) {
     output.attempt = kAdoptedAttempt;
