@@ -18,3 +18,9 @@ with release 0.4.0.
 **Cost.** A wrong line of 0.4.0 still counts if a rollback changed an ancestor before any of its results was delivered, and
 the job was then cancelled or failed before the check ran again. The manifest has no trace of that. A check whose job ended
 under 0.4.0 without a collector runs again.
+
+**Why that case stays open.** Its manifest has the `check` line, and then one digest for the ancestor and a result of attempt 1. So
+has that of every healthy job whose check succeeded before its first result, and 0.4.0 recorded neither a job's end nor the attempt of
+an intermediate. The only test is to run the check again, which needs the intermediate that is gone. That was the earlier rule: with a
+random ancestor it fails, and then replaces right results. A check that reads a result directly is not affected, because the rollback
+reopens it. `upgrade_keeps_check_of_replaced_bytes` in `tests/known_bugs` shows it with release 0.4.0.

@@ -8,7 +8,8 @@ started with a dot.
 **Cause.** 0.3.0 reported success for those tasks.
 
 **Fix.** None. The manifest of such a run equals that of a right one: neither the dropped file nor what a `*` matched was
-recorded. Outdating every result of 0.3.0 below an output pattern or a gathered relative path would recompute right
+recorded. Two runs of 0.3.0 with one job file, whose `split` wrote a third chunk only in the second, left directories that differ
+only in their random ids. So any rule either keeps the wrong result or replaces the right one. Outdating every result of 0.3.0 below an output pattern or a gathered relative path would recompute right
 campaigns and replace results of `rerun = "never"`. The changelog says which results to delete.
 
 **Test.** `tests/known_bugs/documented/upgrade_keeps_result_with_dropped_chunk.py`, as an expected failure.
