@@ -7,12 +7,13 @@ although its access file had the new secret. A collector exited, and left its jo
 
 **Cause.** A reload of the access file ignored a file with another secret.
 
-**Fix.** After a rejection, workers and clients take the file's secret. A worker whose file is unchanged keeps trying, because the
-scheduler may be the one that has yet to restart.
+**Fix.** After a rejection, workers and clients take the file's secret. A worker that has joined and whose file is unchanged keeps
+trying, because the scheduler may be the one that has yet to restart. A worker that no scheduler has accepted since its start has no
+attempts to lose, and exits with code 1 after 10 s of rejections.
 
-**Test.** `test_secret_change.py`.
+**Test.** `test_secret_change.py` and `test_wrong_secret.py`.
 
 **Cost.** Open data connections outlast the change. The supervisor's report of a crash still uses the first secret, so such a
 crash is noticed only after the lease.
 
-**Rejected on paper.** An exit of the worker, which would end its attempts although the operator may be about to fix its file.
+**Rejected on paper.** An exit of a worker that has joined, which would end its attempts although the operator may be about to fix its file.

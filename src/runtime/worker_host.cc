@@ -22,8 +22,12 @@ WorkerHost::WorkerHost(WorkerResources& resources)
       worker_(resources.config, resources.directory_state, get_time_us()),
       loop_(resources.config.cpus, [this](Event event) { handle_event(std::move(event)); }),
       replicas_(loop_, *resources.store, resources.config, resources.skip_sync, resources.log_capacity_bytes),
-      locator_(loop_.io_context, tls_, resources.access,
-               [this] { handle_close(absl::UnavailableError("the group has a new leader")); }),
+      locator_(
+          loop_.io_context, tls_, resources.access,
+          [this] { handle_close(absl::UnavailableError("the group has a new leader")); },
+          [this](const std::string& error) {
+            apply_effect(Exit{1, error});
+          }),
       signals_(loop_.io_context, resources.signals.release()),
       supervisor_socket_(loop_.io_context, resources.supervisor->get_descriptor()),
       timer_(loop_.io_context) {}
@@ -145,6 +149,7 @@ void WorkerHost::handle_frame(std::string_view frame) {
     return handle_close(absl::DataLossError("the scheduler sent a frame that cannot be parsed"));
   }
   last_connection_error_.clear();
+  locator_.record_acceptance();
   handle_event(std::move(event));
 }
 
