@@ -119,6 +119,7 @@ ResultDirectory::~ResultDirectory() {
   if (const auto lock = lock_metadata(directory_); lock.ok()) {
     staging_lock_.reset();
     remove_recursively(staging_directory_).IgnoreError();
+    sync_directory(staging_directory_.parent_path()).IgnoreError();
   }
 }
 

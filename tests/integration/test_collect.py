@@ -36,10 +36,10 @@ def wait_for_first_delivery(cluster):
     wait_until(lambda: any(job["delivered_result_count"] for job in cluster.get_json("jobs")), "a result is delivered")
 
 
-def trace_collector_syncs(cluster, results, command):
+def trace_collector_syncs(cluster, results, command, calls="fsync,syncfs"):
     """Collects the result `x` of `command`, and returns the collector's sync calls with their paths."""
     job_id = cluster.submit([{"name": "t", "command": command, "outputs": ["x"], "results": ["x"]}])
-    tracer = ["strace", "--follow-forks", "--quiet=all", "--decode-fds=path", "--trace=fsync,syncfs"]
+    tracer = ["strace", "--follow-forks", "--quiet=all", "--decode-fds=path", f"--trace={calls}"]
     return subprocess.run(
         [*tracer, BINARY, "collect", str(job_id), "--results", results],
         env={**cluster.environment, "LSAN_OPTIONS": "detect_leaks=0"},  # LeakSanitizer fails under ptrace.
@@ -48,6 +48,12 @@ def trace_collector_syncs(cluster, results, command):
         timeout=TIMEOUT_SECONDS,
         check=True,
     ).stderr
+
+
+def test_removal_of_the_staging_directory_is_synced(cluster, results):
+    trace = trace_collector_syncs(cluster, results, "touch out/x", "fsync,unlinkat,?rmdir")
+    later_calls = trace[trace.rindex("partial-") :].splitlines()[1:]
+    assert re.search(r"fsync\(\d+<[^>]*/\.handoff>", later_calls[0]), trace
 
 
 def test_directory_result_is_synced_without_the_rest_of_the_file_system(cluster, results):
