@@ -76,7 +76,8 @@ class ThreadedDataPort final : public DataPort {
         close_surplus_sessions(sessions);
       });
     }
-    for (asio::io_context& io_context : state_.network_contexts) threads_.push_back(start_thread(io_context, "data-port"));
+    for (asio::io_context& io_context : state_.network_contexts)
+      threads_.push_back(start_thread(io_context, "data-port"));
     for (size_t count = 0; count < state_.disk_scheduler.get_limits().thread_count; ++count) {
       threads_.push_back(start_thread(state_.disk_context, "data-disk"));
     }

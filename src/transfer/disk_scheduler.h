@@ -24,7 +24,7 @@ class DiskScheduler {
   struct Limits {
     size_t thread_count = 0;
     size_t max_extra_thread_count = 0;  // In place of blocked ones.
-    size_t max_reads_per_file = 0;  // So that one file cannot block every thread.
+    size_t max_reads_per_file = 0;      // So that one file cannot block every thread.
     TimeUs timeout_us = 0;
     TimeUs interval_us = 0;
   };

@@ -30,7 +30,8 @@ struct SchedulerOptions {
   uint64_t snapshot_interval_bytes = 16 << 20;
   // From the error of a journal that a worker has marked as outdated. It clears only that mark.
   std::string confirmation_code;
-  // Of the group that this scheduler leads. A start from copies of the members' directories gets a new one. 0: no group.
+  // Of the group that this scheduler leads. A start from copies of the members' directories gets a new one. 0: no
+  // group.
   uint64_t generation_id = 0;
   // Outputs whose sync takes longer may be prefetched before it ends. 0: never. See journal/early-copies.md.
   TimeUs early_report_delay_us = 50 * kMillisecond;

@@ -10,7 +10,8 @@
 namespace handoff {
 namespace {
 
-// While one exists, no page counts as cached, and reads and writes of one file, or of the files in one directory, wait for release().
+// While one exists, no page counts as cached, and reads and writes of one file, or of the files in one directory, wait
+// for release().
 class BlockedFile {
  public:
   explicit BlockedFile(const std::filesystem::path& path) {
