@@ -24,6 +24,6 @@ and `handoff_simulator faults --unreachable-worker`.
 
 **Cost.** A collector whose own network fails causes needless copies. Each waits four times as long as the previous one, up to
 13 leases, and from the fifth on a redundant one is evicted. If no reachable worker has space, or the result cannot be
-recomputed and no peer reaches it, the job waits until the port is opened or the job is cancelled.
+recomputed and no peer reaches it, the [collector gives up](bug-client-waits-for-closed-port.md).
 
 **Rejected.** A rerun as soon as the collector fails. A copy is cheaper, keeps the bytes, and needs the same space.

@@ -18,3 +18,7 @@ its own advertised address, the source is excluded after 17 leases instead of 2.
 **What remains.** If exactly two workers each reach themselves and one cannot reach the other, a filter on the receiver's
 outgoing connections and one on the source's incoming connections look the same from both. The source is suspected first. After
 three suspensions of the receiver, the source is excluded in any case, because only a rerun on the receiver can finish the job.
+
+A local error of `connect` would not settle it in general: an unroutable address that the source advertises also gives `ENETUNREACH`,
+and a firewall's reject `EHOSTUNREACH`. Only a `prohibit` rule has an error of its own, and no rule was built for that.
+`receiver_route_suspends_healthy_holder` shows the case.

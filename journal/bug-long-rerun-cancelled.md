@@ -12,8 +12,10 @@ it ends with other bytes while downloads from that holder fail again, its report
 
 **Tests.** `ReachabilityTest.LongRerun*` and `RerunIsCancelledOnceItsHolderServesAgain`.
 
-**Cost.** If the holder has recovered and nobody downloads from it, the rerun runs to its end. The count of exclusions is not
-journaled, so a restart of the scheduler can cancel the rerun once more.
+**Cost.** If the holder has recovered and nobody downloads from it, the rerun runs to its end.
+
+**After a restart.** The count of exclusions was not journaled, so a restart of the scheduler cancelled the rerun once more. The worker's
+record now has `was_unreachable`, which restores a count of one. `ClosedPortTest.SchedulerRestartDoesNotCancelALongRerun` shows it.
 
 **Rejected on paper.** Ending an exclusion only after a successful probe: if the receiver is the faulty end, the healthy source
 would stay excluded for good. Keeping reruns that have not started: they could be assigned to the holder itself.

@@ -13,3 +13,6 @@ argument:
 | Continue if the worker has no files and no unknown job | The other history may have finished a job, whose files are gone. This one would run it again |
 | Continue if more workers agree than conflict | A wrong restore meets the workers in any order, and new workers always agree |
 | Store the scheduler's address, and refuse the old one | The old copy has the old address, and never learns of the move |
+
+Not built: continue if the other copy started after this one, from a position that this one has too, and refuse only the worker. Each
+worker would have to store when and where its scheduler started, and the rule would rest on the clocks of two machines.

@@ -1,7 +1,10 @@
-# After a failover, a silent worker delays a submit by 1.2 leases (open)
+# After a failover, a silent worker delayed a submit by 1.2 leases
 
-- **Found by:** A tester (a model). `tests/known_bugs/group/submit_waits_12_s_after_failover.py` shows it.
+- **Found by:** A tester (a model).
 - **Cause:** After any start, the scheduler creates no job until its workers have reported, because one of them may prove the journal
-  outdated. A new leader does the same.
-- **Not tried:** Skipping the wait in every group would reuse job ids after a restore of all members, and a mark in the journal would be
-  restored with it. A member could skip the wait if it has followed a leader for longer than the wait itself.
+  outdated. A new leader did the same.
+- **Fix:** A leader that has completed that wait journals the id of the group's generation, and the later leaders of that generation
+  skip it. A restore of all members brings the mark back, but founds a generation with another random id. A takeover still waits,
+  because it would see no holders and end the held job.
+- **Tests:** `FailoverSubmitTest`, and `test_failover_submit.py` on real processes.
+- **Cost:** One journal record per generation.

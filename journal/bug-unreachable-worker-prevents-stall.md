@@ -1,11 +1,13 @@
-# An unreachable worker prevents the steps that free disk space (open)
+# An unreachable worker prevented the steps that free disk space
 
 - **Found by:** A tester (a model).
-- **Symptom:** A result on a worker that the client cannot reach is never delivered, if the only peer has space for it only without the
-  second copy of an input file. And a job that fits the healthy worker only by mirroring waits out each exclusion of an unreachable
-  one, up to 384 leases, with a note that advises a higher `--disk-limit`.
-- **Cause:** `handle_failed_download` evicts nothing beyond `kKeptLastCopy`, and no stall follows while the job has a collector, even
-  one whose downloads fail. `get_stall_rules` counts the cluster as unstable during every long exclusion, which also prevents mirroring.
-- **Fix:** None was attempted, for lack of time. Both fixes would delete copies while a worker is in doubt, so they need a search with
-  the simulator first.
-- **Tests:** `unreachable_result_without_spare_space_hangs` and `long_exclusion_blocks_job_that_fits` in `tests/known_bugs/space`.
+- **Symptom:** A result on a worker that the client could not reach was never delivered, if the only peer had space for it only without
+  the second copy of an input file. And a job that fit the healthy worker only by giving up copies waited out each exclusion of an
+  unreachable one, up to 384 leases.
+- **Cause:** `handle_failed_download` evicted nothing beyond `kKeptLastCopy`, and no stall follows while the job has a collector.
+  `get_stall_rules` counted the cluster as unstable during every long exclusion.
+- **Fix:** After 3 leases in which only a delivery could advance it, the job takes the step `disks_full`, if that frees enough and a probe
+  shows that a peer reaches the holder. No last copy of an irreplaceable object and no copy of another job is evicted. A long exclusion
+  counts like an absence: jobs give up copies after one absence timeout, and none fails.
+- **Tests:** `ClosedPortTest.SecondCopyOfAnInputFileYieldsToAResult` and `JobThatFitsDoesNotWaitOutALongExclusion`.
+- **Cost:** The input file has one copy until the result is delivered. The job that fits still waits for up to 10 minutes.

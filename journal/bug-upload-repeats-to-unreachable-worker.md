@@ -12,6 +12,6 @@ is the oldest, even if that evicts held outputs. It evicts no last copy of an ir
 **Test.** `test_reachability.py::test_upload_evicts_held_outputs_to_avoid_a_closed_port`.
 
 **Cost.** The evicted outputs are recomputed by a later resume. If only irreplaceable ones could make the space, the upload
-waits for the end of their hold, and the client prints the failing address.
+[fails after 30 leases](bug-client-waits-for-closed-port.md).
 
 **Rejected on paper.** Sorting by failure first. One broken connection would then destroy held outputs.

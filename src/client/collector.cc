@@ -64,10 +64,15 @@ class Collector {
       client_.get_observer().on_status(reply.job_status());
       if (has_job_ended(reply.job_status())) return reply.job_status();
       HANDOFF_RETURN_IF_ERROR(binding_.check_status(reply.job_status()));
+      HANDOFF_ASSIGN_OR_RETURN(const bool is_giving_up, check_delivery_error(reply));
       if (threads.empty()) threads = start_threads();
       directory_.get_digest_tracker().set_environment_line(format_environment_line(job_.token, reply.environment()));
       const uint64_t change_count =
           directory_.get_digest_tracker().add_digests(reply.task_fingerprints(), reply.task_digests());
+      if (is_giving_up) {
+        std::this_thread::sleep_for(std::chrono::microseconds(kRetryDelayUs));
+        continue;
+      }
       {
         const std::lock_guard lock(mutex_);
         for (const pb::ObjectLocation& location : reply.locations()) {
@@ -114,6 +119,14 @@ class Collector {
     for (pb::FailedDownload& download : std::exchange(failed_downloads_, {}))
       *collect.add_failed() = std::move(download);
     return request;
+  }
+
+  // Returns the scheduler's delivery_error once the downloads in progress have failed too, and true until then.
+  absl::StatusOr<bool> check_delivery_error(const pb::ClientReply& reply) {
+    const std::lock_guard lock(mutex_);
+    if (!reply.delivery_error().empty()) delivery_error_ = reply.delivery_error();
+    if (delivery_error_.empty() || !active_objects_.empty()) return !delivery_error_.empty();
+    return absl::UnavailableError(fmt::format("cannot collect the results of job {}: {}", job_.job, delivery_error_));
   }
 
   void stop_with_error(const absl::Status& error) {
@@ -205,6 +218,7 @@ class Collector {
         active_objects_.erase(location.id().object());
         failures_.erase(location.id().object());
       }
+      delivery_error_.clear();
       changed_.notify_all();
     }
   }
@@ -225,6 +239,7 @@ class Collector {
   std::vector<ObjectId> corrupt_ids_;
   std::vector<pb::FailedDownload> failed_downloads_;
   TimeUs next_failure_report_us_ = 0;
+  std::string delivery_error_;  // Since the last delivery.
   absl::Status error_;
 };
 

@@ -208,12 +208,13 @@ std::unique_ptr<Consensus> MemberService::start_consensus(const pb::Generation& 
       io_context_, EtcdOptions{etcd_program_.path, options_.state_directory, options_.index, generation, is_founder,
                                connect_to_peer});
   etcd_ = etcd.get();
+  generation_id_ = generation.id();
   return etcd;
 }
 
 void MemberService::begin_term(uint64_t position) {
   const std::lock_guard lock(mutex_);
-  term_ = std::make_shared<Term>(position, std::bind_front(&MemberService::post_log_update, this));
+  term_ = std::make_shared<Term>(position, std::bind_front(&MemberService::post_log_update, this), generation_id_);
   state_changed_.notify_all();
 }
 

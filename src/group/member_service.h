@@ -104,6 +104,7 @@ class MemberService final : private MemberHost {
   std::array<std::string, kGroupSize> logged_errors_;
   std::unique_ptr<Member> member_;
   EtcdConsensus* etcd_ = nullptr;  // Valid while member_ is in a generation.
+  uint64_t generation_id_ = 0;     // Of the latest consensus.
   ThreadProgress scheduler_progress_;
   bool is_log_advance_posted_ = false;
   PeriodicTimer tick_timer_;

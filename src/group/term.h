@@ -19,13 +19,14 @@ class Term : public std::enable_shared_from_this<Term> {
   // Runs the update on the member's thread, in order, unless `term` has ended by then.
   using UpdatePoster = std::function<void(std::shared_ptr<Term> term, LogUpdate update)>;
 
-  Term(uint64_t synced_position, UpdatePoster post_update)
-      : synced_position_(synced_position), post_update_(std::move(post_update)) {}
+  Term(uint64_t synced_position, UpdatePoster post_update, uint64_t generation_id = 0)
+      : synced_position_(synced_position), generation_id_(generation_id), post_update_(std::move(post_update)) {}
 
   // ---- For the scheduler's thread ----
 
   // Where this member's journal ended when the term began.
   uint64_t get_synced_position() const { return synced_position_; }
+  uint64_t get_generation_id() const { return generation_id_; }
   // Runs the scheduler and its connections.
   asio::io_context& get_io_context() { return io_context_; }
   // Must be called before the io_context runs.
@@ -48,6 +49,7 @@ class Term : public std::enable_shared_from_this<Term> {
   class Journal;
 
   const uint64_t synced_position_;
+  const uint64_t generation_id_;
   const UpdatePoster post_update_;
   std::function<void(std::shared_ptr<Connection>)> connection_handler_;
   asio::io_context io_context_{1};

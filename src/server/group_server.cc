@@ -89,7 +89,9 @@ class LeaderSampler {
 
 absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<GraphCache> graphs,
                       MemberService& service, LeaderSampler& sampler) {
-  Scheduler scheduler(options.scheduler);
+  SchedulerOptions scheduler_options = options.scheduler;
+  scheduler_options.generation_id = term.get_generation_id();
+  Scheduler scheduler(scheduler_options);
   HANDOFF_ASSIGN_OR_RETURN(
       GraphsByToken needed_graphs,
       restore_leader(options.state_directory, term.get_synced_position(), std::move(graphs), scheduler));

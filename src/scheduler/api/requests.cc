@@ -50,7 +50,7 @@ void RequestHandler::handle_submit(ConnectionId connection, const std::string& t
 bool RequestHandler::is_submit_due(PendingSubmit& submit) const {
   constexpr TimeUs kCheckIntervalUs = 200 * kMillisecond;
   const TimeUs now = view_.get_time();
-  if (!core_.can_submit_job(submit.token) || now < submit.next_check_at) return false;
+  if (!core_.can_submit_job(submit.token, *submit.job) || now < submit.next_check_at) return false;
   submit.next_check_at = now + kCheckIntervalUs;
   return now >= submit.takeover_deadline || !core_.awaits_held_copies(*submit.job);
 }
@@ -185,6 +185,7 @@ bool RequestHandler::try_answer(ConnectionId connection, const PendingRequest& p
       list_results(view_, *job, collect, &reply);
     }
     if (!is_due && reply.locations().empty()) return false;
+    if (is_collector && collect.max_count() > 0) reply.set_delivery_error(core_.take_delivery_error(pending.job));
     if (is_collector && collect.include_digests()) core_.add_digests(connection, pending.job, &reply);
   }
   if (job != nullptr) *reply.mutable_job_status() = build_job_status(core_, *job);

@@ -8,6 +8,7 @@
 #include "scheduler/core/digests.h"
 #include "scheduler/core/downloads.h"
 #include "scheduler/core/drain.h"
+#include "scheduler/core/health.h"
 #include "scheduler/core/invariants.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/journal_conflicts.h"
@@ -53,6 +54,7 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
         worker.health.has_failed_self_probe = probe.received_bytes() == 0;
         return;
       }
+      record_peer_probe(state, probe.source(), probe.received_bytes());
       return state.notify_change({Change::kProbeFinished, 0, worker.index, probe.source(), probe.received_bytes(),
                                   static_cast<TimeUs>(probe.duration_us())});
     }
@@ -65,6 +67,19 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
     default:
       return;
   }
+}
+
+bool have_workers_had_time_to_report(const State& state) {
+  return state.unreported_workers.empty() || state.last_tick_at >= state.no_submit_before;
+}
+
+// The consensus passes the journal on complete, so the later leaders of this generation need not wait for the workers.
+void record_verified_generation(State& state) {
+  const uint64_t id = state.options.generation_id;
+  if (id == 0 || state.cluster.verified_generation_id() == id || !have_workers_had_time_to_report(state)) return;
+  commit_record(state, [&](pb::JournalRecord& record) {
+    (*record.mutable_cluster() = state.cluster).set_verified_generation_id(id);
+  });
 }
 
 }  // namespace
@@ -100,6 +115,7 @@ absl::Status Core::start(uint64_t new_cluster_id, const GraphLoader& load_graph)
   HANDOFF_RETURN_IF_ERROR(restore_jobs(state_, load_graph));
   restore_sessions(state_);
   restore_absences(state_);
+  restore_health(state_);
   return absl::OkStatus();
 }
 
@@ -116,6 +132,7 @@ void Core::handle_tick() {
   expire_retry_delays(state_);
   end_holder_waits(state_);
   state_.last_tick_at = state_.now;
+  record_verified_generation(state_);
   has_ticked_ = true;
   if (state_.now - state_.last_slow_tick_at < std::min(state_.options.lease_us / 20, 250 * kMillisecond)) return;
   state_.last_slow_tick_at = state_.now;
@@ -178,9 +195,11 @@ std::function<std::string()> Core::take_snapshot() { return copy_snapshot(state_
 
 absl::Status Core::check_invariants() const { return handoff::check_invariants(state_); }
 
-bool Core::can_submit_job(const std::string& token) const {
-  return state_.unreported_workers.empty() || state_.last_tick_at >= state_.no_submit_before ||
-         state_.jobs_by_token.contains(token);
+bool Core::can_submit_job(const std::string& token, const Job& job) const {
+  const uint64_t generation_id = state_.options.generation_id;
+  const bool is_verified = generation_id != 0 && state_.cluster.verified_generation_id() == generation_id;
+  return have_workers_had_time_to_report(state_) || state_.jobs_by_token.contains(token) ||
+         (is_verified && job.graph->get_held_job_token().empty());
 }
 
 bool Core::awaits_held_copies(const Job& job) const { return handoff::awaits_held_copies(state_, job); }
@@ -188,7 +207,7 @@ bool Core::awaits_held_copies(const Job& job) const { return handoff::awaits_hel
 void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects().released_graphs.push_back(token); }
 
 absl::StatusOr<JobId> Core::submit_job(const std::string& token, std::shared_ptr<Job> job) {
-  HANDOFF_CHECK(can_submit_job(token), "awaited_worker_count={}", state_.awaited_worker_count);
+  HANDOFF_CHECK(can_submit_job(token, *job), "awaited_worker_count={}", state_.awaited_worker_count);
   return accept_job(state_, token, std::move(job));
 }
 
@@ -213,6 +232,11 @@ void Core::confirm_deliveries(const pb::CollectRequest& request) {
 bool Core::attach_collector(const pb::CollectRequest& request) {
   Job* job = state_.find_live_job(request.job());
   return job != nullptr && handoff::attach_collector(state_, *job, request);
+}
+
+std::string Core::take_delivery_error(JobId id) {
+  Job* job = state_.find_live_job(id);
+  return job != nullptr ? handoff::take_delivery_error(state_, *job) : "";
 }
 
 void Core::add_digests(ConnectionId connection, JobId id, pb::ClientReply* reply) {

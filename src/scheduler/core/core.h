@@ -28,7 +28,8 @@ class Core {
 
   // What clients may ask. A job id that is not live is ignored.
   // After a restart, a worker that has yet to report may show that this journal has already used the next job id.
-  bool can_submit_job(const std::string& token) const;
+  // After a failover only a takeover waits, because it would see no holders.
+  bool can_submit_job(const std::string& token, const Job& job) const;
   // Whether `job` would take over from a held job that may yet restore a second copy. Linear in the held job.
   bool awaits_held_copies(const Job& job) const;
   // Requires can_submit_job.
@@ -40,6 +41,7 @@ class Core {
   void confirm_deliveries(const pb::CollectRequest& request);
   // Returns whether `request` is from the job's collector.
   bool attach_collector(const pb::CollectRequest& request);
+  std::string take_delivery_error(JobId id);
   // Adds the digests that belong to the locations in `reply`.
   void add_digests(ConnectionId connection, JobId id, pb::ClientReply* reply);
   // The reply leaves once every record so far is durable.

@@ -1,9 +1,11 @@
 #include "scheduler/core/deliveries.h"
 
+#include "base/units.h"
 #include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
+#include "scheduler/core/shortage.h"
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
@@ -40,6 +42,81 @@ void evict_redundant_copy(State& state, Job& job, ObjectIndex result) {
   }
 }
 
+// Whether no task of the job will run before a result is delivered.
+bool awaits_only_deliveries(State& state, Job& job) {
+  const auto is_idle = [&](WorkerIndex index) { return state.get_worker(index).attempts.empty(); };
+  if (job.assigned_cpus > 0) return false;
+  return job.counts.open_task_count == 0 || job.is_stopped ||
+         (std::ranges::all_of(state.live_workers, is_idle) && waits_for_space(state, job));
+}
+
+// Returns whether a peer has just read from the holder of `result`. Otherwise `target` is asked to.
+bool confirm_holder_serves(State& state, Job& job, ObjectIndex result, WorkerEntry& target) {
+  const WorkerEntry* source = choose_source(state, job, result, target);
+  if (source == nullptr) return false;
+  const TimeUs served_at = source->health.last_served_at;
+  // The collector's next report may take several of its timeouts.
+  const TimeUs max_age_us = state.options.lease_us + 20 * kSecond;
+  if (served_at > source->health.last_failed_to_serve_at && state.now - served_at < max_age_us) return true;
+  if (state.now >= job.next_holder_probe_at) {
+    job.next_holder_probe_at = state.now + state.options.lease_us;
+    send_reachability_probe(state, target, *source);
+  }
+  return false;
+}
+
+// As for a task in a stall, the job's second copies of input files and for mirroring yield their space to the result.
+// Returns the worker that now has the space, or null.
+WorkerEntry* evict_second_copies(State& state, Job& job, ObjectIndex result) {
+  const uint64_t size_bytes = job.get_size(result);
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (!state.is_usable(worker) || worker.health.push_failed_until > state.now ||
+        worker.replicas.contains(job.get_key(result)))
+      continue;
+    std::vector<Key> kept_keys = worker.list_replicas();
+    std::erase_if(kept_keys, [&](Key key) {
+      return get_job_id(key) == job.get_id() &&
+             get_eviction_cost(state, job, get_index(key), worker) != EvictionCost::kKeptIrreplaceableLastCopy;
+    });
+    const bool was_short_of_space = std::exchange(job.is_short_of_space, true);
+    const int64_t obtainable_bytes = count_obtainable_bytes(state, worker, EvictionCost::kFileCopy, kept_keys);
+    job.is_short_of_space = was_short_of_space;
+    if (std::cmp_less(obtainable_bytes, size_bytes) || !confirm_holder_serves(state, job, result, worker)) continue;
+    allow_required_evictions(state, job);
+    if (make_space(state, worker, size_bytes, EvictionCost::kFileCopy, kept_keys)) return &worker;
+  }
+  return nullptr;
+}
+
+// Returns an excluded worker that has an irreplaceable result of the job, or null.
+WorkerEntry* find_excluded_holder(const State& state, const Job& job) {
+  const auto is_result = [&](Key key) {
+    return get_job_id(key) == job.get_id() && job.is_pending_result(get_index(key)) && job.is_lost(get_index(key));
+  };
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (!has_stuck_cleanup(worker) && std::ranges::any_of(worker.health.unreachable_replicas, is_result))
+      return &worker;
+  }
+  return nullptr;
+}
+
+// Returns a holder of a collectable result with which a client has failed. Returns null if there is none, or if a copy
+// of a result is arriving at another worker.
+WorkerEntry* find_failing_holder(const State& state, const Job& job) {
+  WorkerEntry* failing_holder = nullptr;
+  for (const ObjectIndex result : job.collectable_results) {
+    for (const WorkerIndex index : job.objects[result].holders) {
+      WorkerEntry& holder = state.get_worker(index);
+      const Download* download = holder.find_download(job.get_key(result));
+      if (download != nullptr && download->source != kNone && download->received_bytes > 0) return nullptr;
+      if (download == nullptr && holder.health.push_failed_until > state.now) failing_holder = &holder;
+    }
+  }
+  return failing_holder;
+}
+
 // Copies the result to a worker that the collector has not failed with. If peers cannot download it either, its holder
 // is excluded, and the producer reruns. The collector repeats its report, so no step needs a timer.
 void handle_failed_download(State& state, Job& job, const pb::FailedDownload& failure) {
@@ -59,6 +136,9 @@ void handle_failed_download(State& state, Job& job, const pb::FailedDownload& fa
   }
   if (has_untried_holder) return;
   if (target == nullptr) target = choose_target_for_client(state, job, result);
+  if (target == nullptr && is_streak_active(state, job.delivery_failures) && state.activity_count == 0 &&
+      state.now - job.delivery_failures.first_at >= 3 * state.options.lease_us)
+    target = evict_second_copies(state, job, result);
   if (target == nullptr) return;
   if (entry.present_count >= kMaxResultCopyCount) evict_redundant_copy(state, job, result);
   const WorkerEntry* source = choose_source(state, job, result, *target);
@@ -79,6 +159,15 @@ void confirm_deliveries(State& state, Job& job, const pb::CollectRequest& reques
   if (!attach_collector(state, job, request)) return;
   for (const pb::ObjectId& id : request.delivered()) {
     if (is_current_result(job, id)) set_delivery(state, job, id.object(), Delivery::kDelivered);
+    job.delivery_failures = {};
+  }
+  if (!request.failed().empty() && is_current_result(job, request.failed(0).id())) {
+    if (awaits_only_deliveries(state, job) &&
+        !may_gain_space_for_client(state, job.get_size(request.failed(0).id().object()))) {
+      extend_failure_streak(state, job.delivery_failures);
+    } else {
+      job.delivery_failures = {};
+    }
   }
   for (const pb::FailedDownload& failure : request.failed()) {
     if (is_current_result(job, failure.id())) handle_failed_download(state, job, failure);
@@ -89,6 +178,26 @@ void confirm_deliveries(State& state, Job& job, const pb::CollectRequest& reques
       request_verification(state, state.get_worker(holder), job.get_key(id.object()));
     }
   }
+}
+
+std::string take_delivery_error(State& state, Job& job) {
+  const TimeUs timeout_us = get_client_transfer_timeout(state);
+  FailureStreak& failures = job.delivery_failures;
+  if (job.assigned_cpus > 0) return "";
+  WorkerEntry* holder = job.collectable_results.empty() ? find_excluded_holder(state, job) : nullptr;
+  if (holder != nullptr && awaits_only_deliveries(state, job)) {
+    extend_failure_streak(state, failures);
+    // The port may have been opened since, so the collector gets a turn before its timeout.
+    holder->health.excluded_until = std::min(holder->health.excluded_until, state.now + timeout_us / 2);
+  }
+  if (!is_streak_active(state, failures) || failures.last_at - failures.first_at < timeout_us) return "";
+  failures = {};
+  if (holder == nullptr) holder = find_failing_holder(state, job);
+  if (holder == nullptr || !awaits_only_deliveries(state, job)) return "";
+  return fmt::format(
+      "downloads from worker {} at {} have failed for {}, and no worker that this client reaches can take or recompute "
+      "its results. The job keeps them. Open that port to the client, or add a worker with free disk space",
+      holder->get_name(), holder->data_address, format_duration(timeout_us));
 }
 
 }  // namespace handoff

@@ -48,14 +48,9 @@ void start_relay(State& state, Job& job, ObjectIndex object) {
 
 // Makes the worker read from its own data port. Without a third worker, nothing else shows which end is faulty.
 void start_self_probe(State& state, WorkerEntry& worker) {
-  constexpr uint64_t kProbeBytes = 128 << 10;  // The first chunk is not counted.
   if (!state.is_source(worker) || state.now < worker.health.next_self_probe_at) return;
   worker.health.next_self_probe_at = state.now + state.options.lease_us;
-  pb::Probe& probe = *state.outbox.add_message(worker)->mutable_probe();
-  probe.set_source(worker.index);
-  probe.set_source_address(worker.data_address);
-  probe.set_size_bytes(kProbeBytes);
-  probe.set_max_duration_us(state.options.lease_us / 2);
+  send_reachability_probe(state, worker, worker);
 }
 
 // Makes the worker expect the rest of an upload. The client reconnects by itself.

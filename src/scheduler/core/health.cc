@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "scheduler/core/absences.h"
+#include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/tasks.h"
 
@@ -41,6 +42,11 @@ void unlist_replicas(State& state, WorkerEntry& worker, bool is_awaited) {
   }
 }
 
+void record_reachability(State& state, const WorkerEntry& worker, bool is_unreachable) {
+  if (worker.record.was_unreachable() == is_unreachable) return;
+  update_worker_record(state, worker, [&](pb::WorkerRecord& record) { record.set_was_unreachable(is_unreachable); });
+}
+
 // Treats the worker's replicas and attempts as lost while it stays connected, so that job ends still reach it.
 void exclude_source(State& state, WorkerEntry& worker) {
   WorkerHealth& health = worker.health;
@@ -48,6 +54,7 @@ void exclude_source(State& state, WorkerEntry& worker) {
   exclude_worker(state, worker, Exclusion::kUnreachable, get_exclusion_duration(state, health.unreachable_count),
                  fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
   for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
+  record_reachability(state, worker, true);
   const bool is_trial = ++health.unreachable_count <= kMaxTrialExclusions;
   // A result that cannot be recomputed is never abandoned while its holder stays connected.
   for (const Key key : is_trial ? std::vector<Key>() : worker.list_replicas()) {
@@ -197,10 +204,61 @@ void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry
   destination.health.last_received_at = source.health.last_served_at = state.now;
   destination.health.download_exclusion_count = source.health.unreachable_count = 0;
   destination.health.failed_sources.erase(source.index);
+  record_reachability(state, source, false);
+}
+
+void restore_health(State& state) {
+  for (const auto& worker : state.workers) {
+    if (!worker->record.was_unreachable()) continue;
+    worker->health.unreachable_count = 1;
+    worker->health.first_excluded_at = state.now;
+  }
+}
+
+void send_reachability_probe(State& state, WorkerEntry& worker, const WorkerEntry& source) {
+  constexpr uint64_t kProbeBytes = 128 << 10;  // The first chunk is not counted.
+  pb::Probe& probe = *state.outbox.add_message(worker)->mutable_probe();
+  probe.set_source(source.index);
+  probe.set_source_address(source.data_address);
+  probe.set_size_bytes(kProbeBytes);
+  probe.set_max_duration_us(state.options.lease_us / 2);
+}
+
+void record_peer_probe(State& state, WorkerIndex source_index, uint64_t received_bytes) {
+  if (source_index >= state.workers.size() || received_bytes == 0) return;
+  WorkerHealth& health = state.get_worker(source_index).health;
+  if (health.push_failed_until > state.now) health.last_served_at = state.now;
 }
 
 void record_push_failure(State& state, WorkerEntry& target) {
   target.health.push_failed_until = state.now + 6 * state.options.lease_us;
+}
+
+bool may_gain_space_for_client(const State& state, uint64_t size_bytes) {
+  bool has_full_worker = false;
+  bool has_attempts = false;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    has_full_worker |= worker.keeps_replicas() && worker.health.push_failed_until <= state.now &&
+                       worker.get_free_bytes() < size_bytes && size_bytes <= worker.capacity_bytes;
+    has_attempts |= !worker.attempts.empty();
+  }
+  const auto may_return = [&](const std::unique_ptr<WorkerEntry>& worker) {
+    const TimeUs silence_us = state.now - worker->last_heard_at;
+    return !worker->is_live() && silence_us > 3 * state.options.lease_us &&
+           silence_us < get_absence_timeout(state.options);
+  };
+  return (has_full_worker && has_attempts) || std::ranges::any_of(state.workers, may_return);
+}
+
+TimeUs extend_failure_streak(const State& state, FailureStreak& streak) {
+  if (!is_streak_active(state, streak)) streak.first_at = state.now;
+  streak.last_at = state.now;
+  return state.now - streak.first_at;
+}
+
+bool is_streak_active(const State& state, const FailureStreak& streak) {
+  return streak.last_at != 0 && state.now - streak.last_at <= 6 * state.options.lease_us + 2 * kSilenceTimeoutUs;
 }
 
 void forget_transfer_failures(WorkerEntry& worker) {

@@ -132,6 +132,12 @@ struct DiskBooking {
   TimeUs next_rebuild_at = 0;
 };
 
+// Failed transfers with a client, without progress in between.
+struct FailureStreak {
+  TimeUs first_at = 0;
+  TimeUs last_at = 0;  // 0: there is none.
+};
+
 struct JobUploads {
   absl::btree_set<std::pair<uint32_t, ObjectIndex>> unplaced;  // With the rank of the upload's task.
   absl::btree_map<ObjectIndex, ConnectionId> in_flight;        // With the connection that was told the target.
@@ -140,6 +146,7 @@ struct JobUploads {
   TimeUs attached_until = 0;  // Until then, a client that stays for the whole job is expected to ask again.
   TimeUs last_request_at = 0;
   TimeUs last_progress_at = 0;  // A target was listed, or received bytes.
+  FailureStreak failures;
 };
 
 // What stalls have decided about a job since its last attempt started.
@@ -178,6 +185,8 @@ struct Job {
   uint64_t assigned_cpus = 0;
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;
+  FailureStreak delivery_failures;  // While only a delivery can advance the job.
+  TimeUs next_holder_probe_at = 0;
   TimeUs next_copy_review_at = 0;
   uint32_t shortage_count = 0;    // Of the stalls in which it has given up second copies.
   uint32_t min_restore_rank = 0;  // It does not restore them before its first open task has this rank.

@@ -190,21 +190,6 @@ bool release_early_copies(State& state, Job& job) {
   return true;
 }
 
-// Returns whether the job stores redundant copies, and a stall may now evict them.
-bool allow_required_evictions(State& state, Job& job) {
-  if (!has_redundancy(state, job)) return false;
-  add_job_event(state, job, "disks_full", kNone,
-                "the disks are full, so from now on a second copy, or a file that only a rerun would read, yields to a "
-                "task that has no other space. Second copies are restored when there is room");
-  job.has_failed_search = false;
-  // What it holds for reruns may now be deleted, so only mirroring can protect it again.
-  if (job.booking.has_irreplaceable_output) {
-    state.change_totals(job).set_mirrors_outputs(true);
-    queue_replication(state, job);
-  }
-  return job.is_short_of_space = true;
-}
-
 bool risk_never_outputs(State& state, Job& job) {
   if (!protects_never_outputs(state, job)) return false;
   add_job_event(state, job, "disks_full", kNone,
@@ -333,6 +318,20 @@ bool has_redundancy(const State& state, const Job& job) {
   };
   return !job.is_short_of_space && ((job.booking.has_irreplaceable_output && job.bytes_stored > 0) ||
                                     std::ranges::any_of(state.worklists.retained_objects, is_pinned));
+}
+
+bool allow_required_evictions(State& state, Job& job) {
+  if (!has_redundancy(state, job)) return false;
+  add_job_event(state, job, "disks_full", kNone,
+                "the disks are full, so from now on a second copy, or a file that only a rerun would read, yields to a "
+                "task that has no other space. Second copies are restored when there is room");
+  job.has_failed_search = false;
+  // What it holds for reruns may now be deleted, so only mirroring can protect it again.
+  if (job.booking.has_irreplaceable_output) {
+    state.change_totals(job).set_mirrors_outputs(true);
+    queue_replication(state, job);
+  }
+  return job.is_short_of_space = true;
 }
 
 bool is_front_save_blocked(State& state, Job& job) {

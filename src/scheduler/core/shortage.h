@@ -13,6 +13,8 @@ bool fits_any_worker(const State& state, const Job& job, TaskIndex task);
 uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
 // Whether the job stores copies that only a later loss or rerun would need, and no stall may evict them yet.
 bool has_redundancy(const State& state, const Job& job);
+// Returns whether the job stores such copies, which may be evicted from now on.
+bool allow_required_evictions(State& state, Job& job);
 // Whether the job is short of space, and still keeps the copies that protect its outputs of rerun=never.
 bool protects_never_outputs(const State& state, const Job& job);
 // Whether the job gives those up instead of waiting for larger disks: it fits one disk, and so is promised to finish,

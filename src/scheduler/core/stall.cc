@@ -70,7 +70,9 @@ StallRules get_stall_rules(const State& state) {
     }
     if (worker.health.exclusion != Exclusion::kNone &&
         worker.health.excluded_until > state.now + 4 * state.options.lease_us) {
-      is_stable = false;  // The other workers do not wait out a long exclusion.
+      // The other workers do not wait out a long exclusion. As for an absent worker, jobs give up copies only later.
+      is_stable &= state.now - worker.health.first_excluded_at >= timeout_us;
+      rules.may_fail = false;
       continue;
     }
     if (!state.is_source(worker) || worker.health.exclusion != Exclusion::kNone) return {};

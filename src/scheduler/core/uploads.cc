@@ -100,6 +100,29 @@ void abort_submit(State& state, Job& job, const std::string& error) {
   state.worklists.changed_jobs.insert(job.get_id());
 }
 
+// Stops and holds the job if its pushes have long failed, and neither another worker nor a running task can help.
+void check_failing_upload(State& state, Job& job, ObjectIndex object, const WorkerEntry& target, uint64_t duration_us) {
+  if (job.assigned_cpus > 0 || may_gain_space_for_client(state, job.get_size(object))) {
+    job.uploads.failures = {};
+    return;
+  }
+  const TimeUs timeout_us = get_client_transfer_timeout(state);
+  if (extend_failure_streak(state, job.uploads.failures) < timeout_us || std::cmp_less(duration_us, timeout_us)) return;
+  state.change_totals(job).set_has_blocked_upload(job.counts.attempt_count > 0);
+  abort_submit(state, job,
+               fmt::format("cannot upload {}: transfers to worker {} at {} have failed for {}, and no worker that the "
+                           "client reaches has space for it. Open that port to the client, or add a worker",
+                           job.graph->get_object_name(object), target.get_name(), target.data_address,
+                           format_duration(timeout_us)));
+}
+
+// Whether bytes of any push have arrived that its worker still has.
+bool has_advancing_push(const State& state, const Job& job) {
+  return std::ranges::any_of(job.uploads.in_flight | std::views::keys, [&](ObjectIndex object) {
+    return find_upload_target(state, job, object).downloads.at(job.get_key(object)).received_bytes > 0;
+  });
+}
+
 }  // namespace
 
 void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
@@ -143,6 +166,9 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
     WorkerEntry& target = find_upload_target(state, job, id.object());
     record_push_failure(state, target);
     delete_replica(state, job, id.object(), target, DeleteReason::kIncomplete);
+    if (has_advancing_push(state, job)) uploads.failures = {};
+    check_failing_upload(state, job, id.object(), target, request.failure_duration_us());
+    if (!job.totals.submit_error().empty()) return;
   }
   place_uploads(state, job, std::cmp_greater_equal(request.failure_duration_us(), 3 * state.options.lease_us / 2));
   // A push that the submitter completed may have gone to an earlier Fetch, whose replica was then deleted.

@@ -1,0 +1,61 @@
+"""A client whose transfers cannot succeed gets an error, and its job keeps what it has computed."""
+
+import pytest
+from fault_cluster import MEGABYTE
+from harness import wait_until
+
+# The timeout of a client's transfers is 30 leases.
+SHORT_LEASE = "--lease=300ms"
+
+
+@pytest.mark.parametrize("rerun", ["consistent", "never"])
+def test_collector_gives_up_and_a_later_one_gets_the_result(stopped_cluster, rerun):
+    """Either the second worker is too small for the result, or the holder is excluded with its only copy."""
+    cluster = stopped_cluster
+    cluster.start_scheduler(SHORT_LEASE)
+    link = cluster.create_data_link("holder")
+    link.is_refusing = True
+    cluster.add_worker("holder")
+    command = "head -c 5MB <(yes) > out/o"
+    job_id = cluster.submit([{"name": "task", "outputs": ["o"], "results": ["o"], "rerun": rerun, "command": command}])
+    cluster.wait_for_task(job_id, "task", "finished")
+    cluster.add_worker("reachable", disk_limit=(100 if rerun == "never" else 2) * MEGABYTE, wait=False)
+    wait_until(lambda: len(cluster.get_json("workers")) == 2, "the second worker has joined")
+    results = cluster.directory / "results"
+
+    error = cluster.run("collect", job_id, "--results", results, exit_code=1).stderr
+    assert f"downloads from worker holder at {link.address} have failed" in error
+    assert f"handoff collect {job_id}" in error
+    assert cluster.get_status(job_id)["state"] == "collecting"
+
+    link.is_refusing = False
+    cluster.run("collect", job_id, "--results", results)
+    assert (results / "task/o").read_bytes() == b"y\n" * (5 * MEGABYTE // 2)
+
+
+def test_job_whose_upload_cannot_arrive_is_held(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.start_scheduler(SHORT_LEASE)
+    link = cluster.create_data_link("blocked")
+    link.is_refusing = True
+    cluster.add_worker("blocked")
+    (cluster.directory / "reads").write_text("reads\n")
+    job = [
+        {"files": {"reads": "reads"}},
+        {"name": "index", "outputs": ["o"], "command": "echo index > out/o"},
+        {
+            "name": "align",
+            "inputs": ["files/reads", "index/o"],
+            "outputs": ["o"],
+            "results": ["o"],
+            "command": "cat in/files/reads in/index/o > out/o",
+        },
+    ]
+    arguments = ["run", cluster.write_job(job), "--results", cluster.directory / "results"]
+    error = cluster.run(*arguments, exit_code=1).stderr
+    assert f"cannot upload files/reads: transfers to worker blocked at {link.address} have failed" in error
+    assert cluster.get_status(1)["state"] == "held"
+
+    link.is_refusing = False
+    assert cluster.get_json(*arguments, "--resume")["adopted_task_count"] == 1
+    assert (cluster.directory / "results/align/o").read_text() == "reads\nindex\n"
