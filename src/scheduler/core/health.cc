@@ -141,6 +141,8 @@ void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason) 
 
 void record_disk_error(State& state, WorkerEntry& worker) {
   if (worker.health.disk_error_count++ == 0) worker.health.first_excluded_at = state.now;
+  // Longer than any suspension, so that the retries of a copy renew it while the disk fails.
+  worker.health.disk_errors_expire_at = state.now + 4 * state.options.lease_us;
   suspend_worker(state, worker, "a download failed on its disk");
 }
 

@@ -76,7 +76,7 @@ bool copy_to_target(State& state, Job& job, ObjectIndex object, WorkerEntry& tar
 }
 
 // Gives an irreplaceable object whose two copies share a machine a third on another. Admission has not booked it,
-// so it leaves half of that disk free.
+// so it evicts nothing. Once it exists, one of the two others can be evicted at no cost.
 void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
   if (!job.needs_two_copies(object) || count_safe_copies(state, job, object) < 2 ||
       spans_two_machines(state, job, object) || has_one_machine(state) || !is_irreplaceable(job, object))
@@ -92,8 +92,7 @@ void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
     if (!state.is_usable(worker) || has_copy_on_machine(state, job, object, worker)) continue;
-    if (!worker.replicas.contains(key) && worker.get_free_bytes() < job.get_size(object) + worker.capacity_bytes / 2)
-      continue;
+    if (!worker.replicas.contains(key) && worker.get_free_bytes() < job.get_size(object)) continue;
     if (target == nullptr || get_order(worker) > get_order(*target)) target = &worker;
   }
   if (target != nullptr) copy_to_target(state, job, object, *target);

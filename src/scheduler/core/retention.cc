@@ -24,7 +24,7 @@ bool is_replaced_by_rerun(const Job& job, ObjectIndex object) {
 bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object, uint64_t min_capacity_bytes) {
   return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
-    return worker.keeps_replicas() && !worker.health.has_failing_disk() &&
+    return worker.keeps_replicas() && !worker.health.has_failing_disk(state.now) &&
            (worker.health.exclusion != Exclusion::kFailingDownloads || worker.health.is_awaited_for_copies) &&
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable &&
            (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= min_capacity_bytes);
@@ -257,7 +257,7 @@ bool awaits_second_holder(State& state, const Job& job, ObjectIndex object) {
   const auto may_take_copy = [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     const bool is_excluded =
-        (worker.health.exclusion >= Exclusion::kFailingDownloads || worker.health.has_failing_disk()) &&
+        (worker.health.exclusion >= Exclusion::kFailingDownloads || worker.health.has_failing_disk(state.now)) &&
         state.now - worker.health.first_excluded_at < get_absence_timeout(state.options);
     return (worker.is_restart_expected() || (is_excluded && !worker.record.is_draining())) &&
            worker.configured_capacity_bytes >= job.get_size(object) &&

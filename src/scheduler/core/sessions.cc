@@ -387,6 +387,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.configured_capacity_bytes = worker.capacity_bytes = hello.disk_limit_bytes();
   worker.max_capacity_bytes = hello.max_disk_limit_bytes();
   if (is_restarted) worker.space_awaited_since = 0;
+  if (is_restarted) worker.health.disk_error_count = 0;
   worker.has_small_disk = worker.capacity_bytes < state.options.min_shared_disk_bytes;
   worker.last_heard_at = state.now;
   worker.last_heartbeat.set_sent_at_us(hello.sent_at_us());

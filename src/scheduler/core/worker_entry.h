@@ -130,7 +130,8 @@ struct WorkerHealth {
   uint32_t task_exclusion_count = 0;      // Since its last successful attempt.
   uint32_t download_exclusion_count = 0;  // Since its last download from a peer.
   uint32_t unreachable_count = 0;         // Since a peer last downloaded from it.
-  uint32_t disk_error_count = 0;          // Downloads that failed on its disk, since the last that succeeded.
+  uint32_t disk_error_count = 0;          // Downloads that failed on its disk, since a restart or a durable one.
+  TimeUs disk_errors_expire_at = 0;       // Afterwards the disk may have been repaired.
   uint32_t consecutive_failure_count = 0;
   uint32_t proven_failure_count = 0;  // Consecutive failures of tasks that then succeeded elsewhere.
   TimeUs last_received_at = 0;        // From a peer, as is the next.
@@ -142,7 +143,7 @@ struct WorkerHealth {
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
   std::vector<Key> unreachable_replicas;  // They cannot be recomputed, and their consumers wait for the next handshake.
 
-  bool has_failing_disk() const { return disk_error_count >= 3; }
+  bool has_failing_disk(TimeUs now) const { return disk_error_count >= 3 && now < disk_errors_expire_at; }
 };
 
 // What an attempt needs of a worker, besides disk space.
