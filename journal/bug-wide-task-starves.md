@@ -13,10 +13,14 @@ small jobs would then all begin before any ends.
 
 **What failed.** A tester (a model) broke the first version twice. It only won ties, so the task still starved while its job ran
 anything else. And tasks with 3 of 4 GPUs kept the fourth idle. Another tester (a model) broke the second: two wide jobs reserved in
-turns for ever, and a running attempt ended its job's claim to further GPUs.
+turns for ever, and a running attempt ended its job's claim to further GPUs. A fourth tester (a model) broke the third: a task was passed over
+only if it fitted the spare slots, so `cpus = 2` starved behind two jobs with `cpus = 3`, and any task behind one job that takes a whole
+worker. Now a job that runs nothing is passed over whether it fits or not, and also whenever a wide task of another width starts.
+Jobs with equally wide tasks that leave nothing spare still run in the order of their ids, as jobs with one CPU do.
 
 **Cost.** Units idle while they are collected, on every worker that could run the task.
 
 **Test.** `FairnessTest.WideTaskDoesNotStarveBehindOlderJobOnOnlyWorker`, `TaskWithSeveralGpusDoesNotStarve`,
 `WideTaskDoesNotStarveWhileItsJobRunsAnotherTask`, `SpareGpuRunsTaskOfLowerPriority`,
-`HigherPriorityCollectsGpusBesideItsOwnAttempt` and `AlternatingWideJobsDoNotStarveSmallJob`.
+`HigherPriorityCollectsGpusBesideItsOwnAttempt`, `AlternatingWideJobsDoNotStarveSmallJob` and
+`WideJobsDoNotStarveTaskThatExceedsSpareUnits`.

@@ -172,7 +172,8 @@ class Dispatcher {
       }
       const uint32_t slot_count = worker_.count_slots(demand);
       if (max_run_seconds && job.model.get_run_seconds(task) > *max_run_seconds) {
-        if (max_run_seconds == 0 && worker_.used_slots + slot_count <= worker_.cpus) pass_over_task(candidate);
+        if (max_run_seconds == 0 && (worker_.used_slots + slot_count <= worker_.cpus || job.job.assigned_cpus == 0))
+          pass_over_task(candidate);
         continue;
       }
       // Until a class has shown its sizes, its reservations are large guesses and its homes may change.
@@ -195,7 +196,10 @@ class Dispatcher {
         if (wide->queue != nullptr) continue;
         if (claim_task(job, wide->task)) return true;
       }
-      if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task)) return true;
+      if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task)) {
+        if (job.tasks[task].stage == Stage::kAssigned) pass_over_idle_jobs(candidate, demand, candidates);
+        return true;
+      }
       // Space that its own tasks and transfers will free is worth waiting for.
       is_blocked_ |=
           candidate.queue != nullptr && worker_.incoming.transfer_count + worker_.outgoing.transfer_count == 0;
@@ -207,6 +211,26 @@ class Dispatcher {
   // A task that could start, but leaves its slots or units to a wider one, goes next.
   void pass_over_task(const Candidate& candidate) {
     if (candidate.job->reservation == kNoReservation) mark_reserved(state_, *candidate.job, candidate.task);
+  }
+
+  // Returns the most slots, or units of one resource, that `demand` takes.
+  uint32_t get_width(const Demand& demand) const {
+    uint32_t width = worker_.count_slots(demand);
+    for (const ResourceCount& resource : demand.resources) width = std::max(width, resource.count);
+    return width;
+  }
+
+  // When a wide task ends, its job may tie with those that run nothing, and would win by its id again. Jobs whose tasks
+  // are equally wide keep the order of their ids, so that not all of them begin before any ends.
+  void pass_over_idle_jobs(const Candidate& assigned, const Demand& demand, std::span<const Candidate> candidates) {
+    const uint32_t width = get_width(demand);
+    if (width == 1) return;
+    for (const Candidate& other : candidates) {
+      const Job& job = other.job->job;
+      if (job.assigned_cpus > 0 || other.job->negated_priority != assigned.job->negated_priority) continue;
+      const Demand other_demand = job.get_demand(other.task);
+      if (worker_.can_fit(other_demand) && get_width(other_demand) != width) pass_over_task(other);
+    }
   }
 
   // Whether `demand` must wait for an attempt of `job` on this worker in any case, and the end of one frees all its

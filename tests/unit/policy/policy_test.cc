@@ -482,6 +482,27 @@ TEST(FairnessTest, AlternatingWideJobsDoNotStarveSmallJob) {
   }
 }
 
+TEST(FairnessTest, WideJobsDoNotStarveTaskThatExceedsSpareUnits) {
+  for (const auto& [needs_gpu, job_count, unit_count, later_unit_count] :
+       {std::tuple(false, 2, 3, 2), std::tuple(false, 2, 3, 3), std::tuple(false, 1, 4, 1), std::tuple(true, 1, 3, 2),
+        std::tuple(true, 1, 4, 1), std::tuple(true, 2, 3, 2), std::tuple(true, 1, 3, 4)}) {
+    SCOPED_TRACE(fmt::format("needs_gpu={} job_count={} unit_count={} later_unit_count={}", needs_gpu, job_count,
+                             unit_count, later_unit_count));
+    const auto make_tasks = [&](int task_count, int count) {
+      TaskLines tasks = make_independent_tasks(task_count, 500);
+      for (TaskLine& task : tasks)
+        std::tie(task.needs_gpu, task.gpu_count, task.cpus) = std::tuple(needs_gpu, count, needs_gpu ? 1 : count);
+      return tasks;
+    };
+    Scenario scenario = make_scenario(1, make_tasks(60, unit_count));
+    scenario.workers[0].cpus = 4;
+    scenario.workers[0].resource_counts = {{"gpu", 4}};
+    if (job_count == 2) scenario.jobs.push_back(compile_job(make_tasks(60, unit_count)));
+    scenario.jobs.push_back(compile_job(make_tasks(1, later_unit_count), 2 * kSecond));
+    EXPECT_LT(run_to_success(scenario).job_statuses.at(job_count).elapsed_seconds(), 4);
+  }
+}
+
 TEST(FairnessTest, JobsThatWaitForOneWorkerDoNotBlockLaterJob) {
   for (const TaskLine& task : {TaskLine{.name = "gpu", .sleep_ms = 10'000, .needs_gpu = true},
                                TaskLine{.name = "wide", .sleep_ms = 10'000, .cpus = 4}}) {
