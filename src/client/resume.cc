@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "client/complete_results.h"
 #include "client/definition_log.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
@@ -140,7 +141,8 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   }
   ResultTimes times = plan_result_times(graph, plan, results_directory, &supplied_contents);
   resumed.raised_times_ns = std::move(times.raised_times_ns);
-  HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<const JobGraph> selected, select_results(job, plan));
+  HANDOFF_ASSIGN_OR_RETURN(std::shared_ptr<const JobGraph> selected, select_results(job, plan));
+  HANDOFF_ASSIGN_OR_RETURN(selected, protect_complete_results(std::move(selected), plan));
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
                            make_resumed_graph(*selected, plan.get_skipped_tasks(), supplied_contents,
                                               std::move(expected_digests), std::move(times.limits_ns)));

@@ -1,0 +1,18 @@
+# A resume replaced a complete result with a partial one, or mixed the two
+
+- **Found by:** A tester (a model), in part with the history checker. Release 0.4.0 has it too.
+- **Symptom:** After a successful run, the user deleted one sample's reads and edited the report. A task with `optional_inputs` ran
+  again for an intermediate output, without that sample, and overwrote its complete result. In a variant, the report read the partial
+  file together with the kept index of the complete one. Both jobs exited with 1, but only because of the sample.
+- **Cause:** A partial attempt is exempt from its expected digest, and a task that reruns for another output has none.
+- **Fix:** In the graph that a resume submits, the optional inputs of a task are required if an intact result that the job
+  writes again or reads is its output or descends from it. So it fails like any consumer of the sample, without running. That includes a result that is outdated only because
+  an ancestor is not reproducible, which is the state after "its outputs differ".
+- **Rejected:** Removing the exemption. It misses `rerun = "equivalent"` and a task's own results, and the mismatch would mark the task
+  as not reproducible, so that the next resume would replace the result after all. A successful check alone protects nothing, because
+  the user could not remove it to get the partial results.
+- **What failed:** The first version protected every intact result. That broke `test_omitted_input_outdates_no_complete_result`, in which
+  a missing report is made without a sample beside a complete descendant that no task reads.
+- **Tests:** `tests/integration/test_resume_optional_inputs.py`.
+- **Cost:** To get a partial result in place of a complete one, the user must move the complete one away. Jobs that an earlier
+  release has submitted keep the old behavior.
