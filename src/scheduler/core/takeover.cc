@@ -192,13 +192,27 @@ class SourceFinder {
     return has_excluded;
   }
 
+  // Whether a rerun of the adopted `task` would leave the delivered logs different from those that their readers have
+  // read. With rerun=equivalent, it keeps finished readers, and replaces the results unless they are all delivered.
+  bool would_separate_log_readers(TaskIndex task, bool is_delivered, const std::vector<bool>& will_run) const {
+    if (job_.graph->get_settings(task).rerun != RerunMode::kEquivalent) return false;
+    const auto logs = job_.get_outputs(task) | std::views::drop(job_.graph->get_declared_output_count(task));
+    return std::ranges::any_of(logs, [&](ObjectIndex log) {
+      return std::ranges::any_of(job_.graph->get_consumers(log), [&](TaskIndex reader) {
+        return is_delivered ? will_run[reader] : sources_[reader] != kNone;
+      });
+    });
+  }
+
   // A task runs anew if its outputs would take space that earlier tasks or other jobs need. The held job's outputs were
-  // never admitted, and could fill the disks. Returns whether it excluded any.
+  // never admitted, and could fill the disks. So does one whose log readers would not follow its certain rerun. Returns
+  // whether it excluded any.
   bool exclude_unadmitted_tasks() {
     const std::vector<TaskIndex>& order = job_.plan->task_order;
     std::vector<bool> will_run(order.size());
     std::vector<int64_t> task_bytes(order.size());  // Its stored outputs that such tasks read.
     uint32_t front_rank = kNone;
+    bool has_excluded = false;
     for (const TaskIndex task : order | std::views::reverse) {
       if (job_.is_upload(task)) continue;
       const TaskIndex source = sources_[task];
@@ -217,10 +231,14 @@ class SourceFinder {
         }
       }
       if (will_run[task]) front_rank = job_.get_rank(task);
+      if (source != kNone && will_run[task] && would_separate_log_readers(task, is_delivered, will_run)) {
+        sources_[task] = kNone;
+        has_excluded = true;
+      }
     }
+    if (has_excluded) return true;
     int64_t stored_bytes = 0;
     int64_t ahead_bytes = 0;
-    bool has_excluded = false;
     for (const TaskIndex task : order) {
       const int64_t bytes = task_bytes[task];
       if (bytes == 0) continue;
