@@ -141,7 +141,7 @@ ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, 
 JobSources list_sources(const CompiledJob& job) {
   JobSources sources;
   sources.add_paths(job.graph->get_data().source_paths);
-  for (const pb::ExternalFile& file : job.graph->list_external_files()) sources.external_paths.push_back(file.path());
+  sources.add_external_files(job.graph->list_external_files());
   return sources;
 }
 

@@ -12,6 +12,9 @@
 namespace handoff {
 namespace {
 
+// The revision of a path that had no data at its last record. Any other unrecorded change takes precedence.
+constexpr uint64_t kAppearanceRevision = UINT64_MAX - 1;
+
 class OwnChangeFinder {
  public:
   OwnChangeFinder(const JobGraph& graph, const ExternalRevisions& revisions, const VariableChoices& choices)
@@ -34,7 +37,9 @@ class OwnChangeFinder {
       const VariableChoice choice = is_column ? find_column_choice(task, variable) : find_choice(variable);
       if (choice == VariableChoice::kIgnore) return;
       latest = {revision, variable, path, is_column, is_directory(path), oversized_paths_.contains(path)};
-      latest.lacks_choice = choice == VariableChoice::kNone && (latest.is_directory || !is_column);
+      latest.has_appeared = revision == kAppearanceRevision;
+      latest.lacks_choice =
+          choice == VariableChoice::kNone && (latest.is_directory || !is_column || latest.has_appeared);
     };
     const GraphData& data = graph_.get_data();
     graph_.for_each_column(task, [&](std::string_view name, std::string_view value) {
@@ -98,7 +103,7 @@ void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::s
   for (const pb::ExternalFile& file : graph.list_external_files()) {
     const auto entry = states.find(file.path());
     if (entry != states.end() && !entry->second.matches(ExternalFileState::from_proto(file)))
-      (*revisions)[file.path()] = UINT64_MAX;
+      (*revisions)[file.path()] = entry->second.is_absent() ? kAppearanceRevision : UINT64_MAX;
   }
 }
 
@@ -107,9 +112,11 @@ void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::s
 std::string ExternalChange::format_text() const {
   if (path.empty()) return fmt::format("the letter case of column {} has changed", variable);
   if (variable == path) return fmt::format("file {}, which a command names, has changed", path);
-  return fmt::format(
-      "{} {} of {}{} {}", is_directory ? "directory" : "file", path, is_column ? "column " : "env.", variable,
-      is_oversized ? fmt::format("has over {} entries, too many to compare", kMaxDirectoryEntryCount) : "has changed");
+  return fmt::format("{} {} of {}{} {}", is_directory ? "directory" : "file", path, is_column ? "column " : "env.",
+                     variable,
+                     is_oversized   ? fmt::format("has over {} entries, too many to compare", kMaxDirectoryEntryCount)
+                     : has_appeared ? "had no data at an earlier submit"
+                                    : "has changed");
 }
 
 ExternalRevisions find_external_revisions(const JobGraph& graph, const Manifest& manifest) {

@@ -20,6 +20,7 @@ struct ExternalChange {
   bool is_column = true;      // Otherwise `variable` is from `env`.
   bool is_directory = false;
   bool is_oversized = false;  // It is not known whether the directory has changed.
+  bool has_appeared = false;  // It had no data before. A task may have created it, so that needs a choice too.
   // Tasks often write to a directory or to a path in `env` or the command, so its change needs --ignore-env or
   // --rerun-env.
   bool lacks_choice = false;

@@ -92,7 +92,7 @@ absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& 
   // These may have moved since the submit, and a graph of release 0.4.0 has no source paths.
   for (const auto& [object, path] : binding.claim->get_record().upload_paths) sources.paths.push_back(path);
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files, fetch_external_files(client, binding.job.job));
-  for (const pb::ExternalFile& file : files) sources.external_paths.push_back(file.path());
+  sources.add_external_files(files);
   HANDOFF_RETURN_IF_ERROR(ResultDirectory::check_claimed_paths(*binding.claim, sources, binding.manifest.get()));
   // The job has already replaced the paths that it has delivered.
   std::vector<std::string> paths = binding.claim->get_record().result_paths;

@@ -351,6 +351,8 @@ std::string format_external_lines(uint64_t token, const std::vector<pb::External
   std::string lines;
   for (const pb::ExternalFile& file : files) {
     const auto entry = manifest.external_files.find(file.path());
+    // The last state of a deleted file shows whether it returns unchanged.
+    if (entry != manifest.external_files.end() && ExternalFileState::from_proto(file).is_absent()) continue;
     if (entry != manifest.external_files.end() && entry->second.size_bytes == file.size_bytes() &&
         entry->second.modified_at_ns == file.modified_at_ns() &&
         (file.content_digest() == 0 || file.content_digest() == entry->second.content_digest)) {

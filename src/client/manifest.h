@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "client/variable_choices.h"
+#include "job/external_inputs.h"
 #include "protocol/environment.h"
 #include "protocol/ids.h"
 
@@ -86,8 +87,11 @@ struct ExternalFileState {
   static ExternalFileState from_proto(const pb::ExternalFile& file) {
     return {file.size_bytes(), file.modified_at_ns(), file.content_digest()};
   }
-  // Compares the contents if both are known, and otherwise the times.
+  // Whether the path named neither a regular file nor a directory with files.
+  bool is_absent() const { return modified_at_ns == 0; }
+  // Compares the contents if both are known, and otherwise the times. `other` is the later state.
   bool matches(const ExternalFileState& other) const {
+    if (other.is_absent() || size_bytes == kUndeliveredResult) return true;
     if (content_digest != 0 && other.content_digest != 0)
       return size_bytes == other.size_bytes && content_digest == other.content_digest;
     return size_bytes == other.size_bytes && modified_at_ns == other.modified_at_ns;

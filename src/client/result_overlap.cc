@@ -45,10 +45,8 @@ absl::Status check_sources(const fs::path& directory, const std::vector<std::str
   for (const std::string& source : source_paths) {
     const std::vector<std::string> source_locations = locate_source(source);
     if (!result_index.find_overlapping_path(source_locations)) continue;
-    return absl::AlreadyExistsError(
-        fmt::format("the result {} would overwrite {}, which the job reads; move that, rename the output, or choose "
-                    "another --results directory",
-                    PathIndex(source_locations).find_overlapping_path(locations.result_paths).value_or(""), source));
+    return describe_overwritten_source(
+        PathIndex(source_locations).find_overlapping_path(locations.result_paths).value_or(""), source);
   }
   return absl::OkStatus();
 }
@@ -104,6 +102,19 @@ std::set<fs::path> list_possible_sources(const fs::path& directory, const std::s
 }
 
 }  // namespace
+
+absl::Status describe_overwritten_source(std::string_view result_path, std::string_view source) {
+  return absl::AlreadyExistsError(
+      fmt::format("the result {} would overwrite {}, which the job reads; move that, rename the output, or choose "
+                  "another --results directory",
+                  result_path, source));
+}
+
+void JobSources::add_external_files(const std::vector<pb::ExternalFile>& files) {
+  for (const pb::ExternalFile& file : files) {
+    if (!ExternalFileState::from_proto(file).is_absent()) external_paths.push_back(file.path());
+  }
+}
 
 void JobSources::add_paths(std::string_view list) {
   while (!list.empty()) {

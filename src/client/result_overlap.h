@@ -19,6 +19,8 @@ struct JobSources {
 
   // Adds GraphData::source_paths.
   void add_paths(std::string_view list);
+  // Leaves out those that had no data at the submit.
+  void add_external_files(const std::vector<pb::ExternalFile>& files);
 };
 
 // Returns kAlreadyExists if `path` lies in another recorded result, or is a directory with entries that is not the
@@ -40,5 +42,7 @@ absl::Status check_result_paths(const std::filesystem::path& directory, const Ma
 // project: it has the source's content, or the end of its path.
 absl::Status check_moved_sources(const std::filesystem::path& directory, const Manifest& manifest,
                                  const std::vector<std::string>& result_paths, const JobSources& sources);
+
+absl::Status describe_overwritten_source(std::string_view result_path, std::string_view source);
 
 }  // namespace handoff

@@ -9,6 +9,7 @@
 
 #include "client/complete_results.h"
 #include "client/definition_log.h"
+#include "client/named_results.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "client/unselected_results.h"
@@ -109,6 +110,8 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
   HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, manifest));
   const ResumePlan plan(graph, *manifest, results_directory, options, job.is_selected);
+  if (options.reads_results)
+    HANDOFF_RETURN_IF_ERROR(check_named_results(*job.graph, plan.get_skipped_tasks(), *manifest, results_directory));
   ResumedJob resumed{.job = job,
                      .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
                      .current_result_count = plan.count_current_results(),

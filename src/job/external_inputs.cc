@@ -47,10 +47,10 @@ fs::path resolve_directory(const fs::path& directory, Locations* locations) {
 // Returns the absolute paths of the job's results, without symbolic links in their directories.
 PathSet locate_results(const std::string& results_directory, const GraphData& data) {
   std::error_code error;
-  const fs::path directory = fs::canonical(results_directory, error);
+  const fs::path directory = fs::weakly_canonical(fs::absolute(results_directory, error), error);
   PathSet paths;
   Locations locations = {{directory.native(), directory}};
-  for (TaskIndex task = 0; task < data.tasks.size() && !error; ++task) {
+  for (TaskIndex task = 0; task < data.tasks.size() && !results_directory.empty() && !error; ++task) {
     for (const OutputRecord& output : data.get_outputs(task)) {
       if (output.is_result == 0) continue;
       std::string path = directory / "";
@@ -62,15 +62,19 @@ PathSet locate_results(const std::string& results_directory, const GraphData& da
   return paths;
 }
 
+bool is_in_result(fs::path location, const PathSet& result_paths) {
+  for (; location.has_relative_path(); location = location.parent_path()) {
+    if (result_paths.contains(location.native())) return true;
+  }
+  return false;
+}
+
 // Sets the state of `file` to a digest of the names, sizes and times of the files below `directory`, or to 0 if it has
 // none. Leaves out `result_paths` and the metadata of results directories. A value of / is a placeholder, not an input.
 void read_directory_state(const fs::path& directory, const PathSet& result_paths, ExternalFileRecord* file) {
   std::error_code error;
   const fs::path root = fs::canonical(directory, error);
-  if (!root.has_relative_path()) return;
-  for (fs::path ancestor = root; ancestor.has_relative_path(); ancestor = ancestor.parent_path()) {
-    if (result_paths.contains(ancestor.native())) return;
-  }
+  if (!root.has_relative_path() || is_in_result(root, result_paths)) return;
   std::string listing;
   size_t entry_count = 0;
   PathSet visited_paths;
@@ -104,7 +108,11 @@ void read_directory_state(const fs::path& directory, const PathSet& result_paths
 void read_file_state(const std::string& path, absl::FunctionRef<const PathSet&()> get_result_paths,
                      ExternalFileRecord* file) {
   struct stat status;
-  if (stat(path.c_str(), &status) != 0) return;
+  if (stat(path.c_str(), &status) != 0) {
+    if (std::error_code error; is_in_result(fs::weakly_canonical(path, error), get_result_paths()))
+      file->size_bytes = kUndeliveredResult;
+    return;
+  }
   if (S_ISDIR(status.st_mode)) read_directory_state(path, get_result_paths(), file);
   if (!S_ISREG(status.st_mode)) return;
   file->size_bytes = status.st_size;
@@ -116,10 +124,7 @@ void read_command_file_state(const std::string& path, absl::FunctionRef<const Pa
                              ExternalFileRecord* file) {
   std::error_code error;
   if (!fs::is_regular_file(path, error)) return;
-  for (fs::path ancestor = fs::canonical(path, error); ancestor.has_relative_path();
-       ancestor = ancestor.parent_path()) {
-    if (get_result_paths().contains(ancestor.native())) return;
-  }
+  if (is_in_result(fs::canonical(path, error), get_result_paths())) return;
   read_file_state(path, get_result_paths, file);
   // All empty files have the same content. Markers and locks are touched often.
   if (file->size_bytes == 0 && file->modified_at_ns != 0) file->modified_at_ns = 1;
@@ -136,7 +141,7 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
   absl::flat_hash_set<std::string_view> known_paths;
   std::vector<ExternalFileRecord> files;
   for (const StringId value : data->values) {
-    if (value != kNoValue && data->get_string(value).starts_with('/') &&
+    if (value != kNoValue && data->get_string(value).starts_with('/') && data->get_string(value) != "/" &&
         known_paths.insert(data->get_string(value)).second)
       files.push_back({.path = value});
   }
@@ -175,7 +180,8 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
   for (size_t index = value_count; index < files.size(); ++index) {
     if (files[index].modified_at_ns != 0) files[index].path = append_string(other_paths[index - value_count], data);
   }
-  std::erase_if(files, [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; });
+  const auto is_absent = [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; };
+  files.erase(std::remove_if(files.begin() + static_cast<ptrdiff_t>(value_count), files.end(), is_absent), files.end());
   return files;
 }
 

@@ -18,6 +18,9 @@ namespace handoff {
 inline constexpr size_t kMaxDirectoryEntryCount = 100'000;
 // The ExternalFileRecord::size_bytes of a directory with more entries. Its state is random, so it counts as changed.
 inline constexpr uint64_t kOversizedDirectory = UINT64_MAX;
+// A cell that names no data has a record with the time 0. Its size_bytes is this if it names a result of the job, whose
+// delivery is no change, and otherwise 0.
+inline constexpr uint64_t kUndeliveredResult = UINT64_MAX - 1;
 
 // Returns the ExternalFileRecord::path of the record whose state is the letter case of the variables that `column`
 // gives to the tasks of `task_template`. It is not absolute.
@@ -31,10 +34,10 @@ void for_each_environment_path(std::string_view environment,
 // passes to `tee` or `touch`, and those of the kernel's file systems.
 std::set<std::string_view> list_command_paths(std::string_view arguments);
 
-// Sets `data->external_files` to the spelling of each column, and to each regular file and directory whose absolute
-// path is a value of a task or of its `env`, and to each regular file of list_command_paths. The job's results in
-// `results_directory`, which may be empty, do not count for a directory. Appends only strings that are the paths of
-// those records.
+// Sets `data->external_files` to the spelling of each column, to each absolute path that is a value of a task, to each
+// regular file and directory whose absolute path is a value of its `env`, and to each regular file of
+// list_command_paths. The job's results in `results_directory`, which may be empty, do not count for a directory.
+// Appends only strings that are the paths of those records.
 void add_external_inputs(const std::string& results_directory, GraphData* data);
 
 // Adds the absolute form of `path` to `data->source_paths`, unless it names nothing, as for a job from a string.
