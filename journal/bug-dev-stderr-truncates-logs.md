@@ -28,7 +28,8 @@ description is open, so the next `> /dev/stderr` would erase text unnoticed.
 
 **Test.** `tests/integration/test_kept_logs.py` and `test_log_pipes.py`.
 
-**Cost.** A task with `keep_logs` that reopens a log for writing runs twice, without using a retry, even with `>>`: no event tells a
+**Cost.** A task with `keep_logs` that reopens a log for writing runs twice, [unless it cannot be repeated](bug-reopened-log-repeats-never-task.md),
+without using a retry, even with `>>`: no event tells a
 truncation from a write. It runs a third time if only the second attempt reopens the other log. A writer that would have
 handled `EAGAIN` fails too. A reopened log has a thread, a copy and the drawbacks of a pipe, which
 `log_pipe_breaks_writers` and `pause_repeats_task_with_kept_logs` show. Other tasks keep the files, because their logs are no results.

@@ -12,9 +12,6 @@
 
 namespace handoff::worker {
 
-// In a mask of logs, 1 is stdout and 2 is stderr.
-inline constexpr uint32_t kAllLogsMask = 3;
-
 // Thread-safe.
 class LogWatcher {
  public:

@@ -27,6 +27,9 @@ constexpr size_t kSuccessTailBytes = 1 << 10;
 constexpr char kFullLogPipeMessage[] =
     "a kept log may be incomplete: it is a pipe, and a program has filled it without blocking, as Node.js does. With "
     "`>&2` instead of `> /dev/stderr`, it stays a file";
+constexpr char kReopenedLogNote[] =
+    "handoff: the command has reopened a log, which may have erased its earlier text. Write `>&2` instead of "
+    "`> /dev/stderr`\n";
 
 bool is_termination_signal(int signal_number) {
   return signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGHUP || signal_number == SIGKILL;
@@ -118,7 +121,8 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   std::unique_ptr<LogWatcher::Watch> log_watch;
   uint32_t file_log_mask = sandbox.assign->uses_log_pipes() ? sandbox.assign->file_log_mask() : kAllLogsMask;
   if (spec.keep_logs() && file_log_mask != 0) log_watch = log_watcher_.watch_logs(command);
-  if (!log_watch) file_log_mask = 0;
+  const bool requires_log_files = sandbox.assign->file_log_mask() == kAllLogsMask;
+  if (!log_watch && !requires_log_files) file_log_mask = 0;
   if (spec.keep_logs() && file_log_mask != kAllLogsMask)
     started_relay = LogRelay::start(launcher_.get_supervisor(), command, file_log_mask);
   if (!started_relay.ok()) return {.sandbox = sandbox.id, .exit = make_error_exit(started_relay.status())};
@@ -161,7 +165,10 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
       std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal);
   disturbance_check_.check_exit(sandbox, has_terminated_process, event.exit);
   const uint32_t reopened_log_mask = log_watch ? log_watch->remove_watches() & file_log_mask : 0;
-  if (reopened_log_mask != 0 && event.exit.outcome() == pb::OUTCOME_SUCCEEDED) {
+  if (reopened_log_mask != 0 && requires_log_files) {
+    const auto log = open_file(sandbox.get_stderr_path(), O_WRONLY | O_APPEND | O_NONBLOCK);
+    if (log.ok()) write_all(log->get(), kReopenedLogNote).IgnoreError();
+  } else if (reopened_log_mask != 0 && event.exit.outcome() == pb::OUTCOME_SUCCEEDED) {
     event.exit.set_file_log_mask(file_log_mask & ~reopened_log_mask);
     event.exit.set_outcome(pb::OUTCOME_LOG_REOPENED);
     event.exit.set_message(

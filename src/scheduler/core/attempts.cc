@@ -286,8 +286,10 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   assign->set_reserved_disk_bytes(reserved_bytes);
   assign->set_copy_inputs(job.copies_inputs(task));
   assign->set_follows_failure(row.failure_count > 0 || job.tasks[task].has_refused_link);
-  assign->set_uses_log_pipes(job.tasks[task].needs_log_pipes);
-  assign->set_file_log_mask(job.tasks[task].file_log_mask);
+  // A reopened log costs an attempt, and so can a pipe. A task that cannot be repeated gets neither.
+  const bool requires_log_files = !job.can_rerun(task) && assign->spec().keep_logs();
+  assign->set_uses_log_pipes(requires_log_files || job.tasks[task].needs_log_pipes);
+  assign->set_file_log_mask(requires_log_files ? kAllLogsMask : job.tasks[task].file_log_mask);
   assign->set_follows_worker_error(job.tasks[task].worker_error_count > 0);
   assign->set_priority(job.graph->get_priority());
   // A later attempt reports only synced outputs, so that a failing disk is blamed and a rerun replaces nothing early.
