@@ -45,6 +45,17 @@ A tester, which is a model, found the first. The others are from reviews by mode
 
 **Cost.** Without `/proc` or a writable `.handoff`, the exit code of a `<(...)` or a `grep` that outlives the command fails the task.
 
+### SIGKILL within 2 s
+
+A tester, which is a model, killed a writer 1 s after the command's exit, as the kernel does for lack of memory, and its output was saved.
+
+**Cause.** Every signal in the first 2 s passed for the command's own `kill`.
+
+**Fix.** SIGKILL has no handler, so the command's is pending or has taken effect at its exit. The reaper looks for it then. A later one counts
+at once for a process that has an output open, and code 137 of its shell after 250 ms, as outside. The test is in `test_capturing_wrappers.py`.
+
+**What remains.** The other signals keep the 2 s, because a handler can delay them. Without `/proc`, SIGKILL does too.
+
 ## The command was a list
 
 **Cause.** The shell that waits was inserted only before a `command` string.

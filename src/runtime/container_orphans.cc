@@ -25,7 +25,7 @@ namespace {
 constexpr int64_t kMinStartedFilterMs = 1000;
 constexpr size_t kMaxRecordCount = 1 << 16;
 
-bool needs_reaper(const Sandbox& sandbox) {
+bool needs_records(const Sandbox& sandbox) {
   const pb::TaskSpec& spec = sandbox.get_spec();
   return spec.has_wrapper() && !spec.kills_background() && sandbox.get_declared_output_count() > 0;
 }
@@ -63,17 +63,18 @@ bool is_harmless(const OrphanRecord& record, const pb::TaskSpec& spec, int64_t l
 }  // namespace
 
 absl::Status install_container_reaper(const Sandbox& sandbox, const DiskClaim& claim_disk) {
-  if (!needs_reaper(sandbox)) return absl::OkStatus();
+  if (!sandbox.get_spec().has_wrapper()) return absl::OkStatus();
   const std::string_view program(handoff_reaper_begin, handoff_reaper_end);
   HANDOFF_RETURN_IF_ERROR(claim_disk(program.size()));
   const std::string path = sandbox.get_auxiliary_directory() + "/reaper";
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0755));
   HANDOFF_RETURN_IF_ERROR(add_context(write_all(file.get(), program), path));
+  if (!needs_records(sandbox)) return absl::OkStatus();
   return open_file(get_records_path(sandbox), O_WRONLY | O_CREAT, kUserFileMode).status();
 }
 
 std::optional<TaskError> find_failed_container_orphan(const Sandbox& sandbox) {
-  if (!needs_reaper(sandbox)) return std::nullopt;
+  if (!needs_records(sandbox)) return std::nullopt;
   const std::string bytes = read_log(get_records_path(sandbox), 0, kMaxRecordCount * sizeof(OrphanRecord));
   if (bytes.empty()) return std::nullopt;
   const int64_t last_output_change_ns = read_last_output_change_ns(sandbox);
@@ -81,7 +82,7 @@ std::optional<TaskError> find_failed_container_orphan(const Sandbox& sandbox) {
     OrphanRecord record;
     std::memcpy(&record, &bytes[offset], sizeof(record));
     if (is_harmless(record, sandbox.get_spec(), last_output_change_ns)) continue;
-    return make_failed_orphan_error("an output", "processes in its container", record.process,
+    return make_failed_orphan_error("an output", "processes under its wrapper", record.process,
                                     decode_wait_status(record.wait_status));
   }
   return std::nullopt;

@@ -7,12 +7,11 @@
 
 #include "base/file.h"
 #include "runtime/container_orphans.h"
+#include "runtime/container_reaper/orphan_record.h"
 #include "runtime/temporary_directory.h"
 
 namespace handoff::worker {
 namespace {
-
-constexpr int kTimeoutExitCode = 119;  // As in kWaitScript.
 
 // The scripts run in this order. A container has Bash, but not this program, and may have the working directory at
 // another path. The variables of the shell that starts the command have a prefix, because the task may export any other
@@ -42,13 +41,23 @@ JAVA_TOOL_OPTIONS=${JAVA_TOOL_OPTIONS/"$3"/"${TMPDIR:-/tmp}"}
 // miss the child of a process that exits meanwhile, so the wait ends after two empty scans. Counting iterations leaves
 // out the time in which the task is frozen. An exported SHELLOPTS may have set -e and -u, which the command must keep,
 // and BASH_ENV may have set IFS.
-// The reaper is that of container_orphans.h. It is absent if the task has no outputs, and writes a line to the pipe
-// if it cannot record a failed process.
-constexpr char kWaitScript[] = R"sh(if [[ $(readlink /proc/self/ns/pid 2>&-) == "$0" ]]; then
+// The reaper is that of container_orphans.h. It writes a line to the pipe if it cannot record a failed process.
+// The command is captured if it inherits a pipe or a socket that is not from the worker, other than as stdin: `conda
+// run` reads its stdout until EOF, and `micromamba run` a further descriptor. Then the wait depends on descriptor 199
+// alone, which the reaper holds, because the wrapper's own processes have the tag too.
+// 119 is kTimeoutExitCode.
+constexpr char kWaitScript[] = R"sh(handoff_is_captured=
+if [[ $(readlink /proc/self/ns/pid 2>&-) == "$0" ]]; then
   [[ /proc/self/ns/mnt -ef $handoff_worker/ns/mnt && / -ef $handoff_worker/root ]] && { : > .handoff/same-mounts; } 2>&-
+  for handoff_stream in /proc/self/fd/[1-9]*; do
+    [[ -p $handoff_stream || -S $handoff_stream ]] || continue
+    for handoff_file in "$handoff_worker"/fd/*; do [[ $handoff_file -ef $handoff_stream ]] && continue 2; done
+    handoff_is_captured=1
+  done
+  [[ $handoff_is_captured ]] && { .handoff/reaper; } 2>&- || exec "${@:7}"
+elif [[ $5 == 0 ]]; then
   exec "${@:7}"
 fi
-[[ $5 == 0 ]] && exec "${@:7}"
 [[ $(ulimit -x) == unlimited ]] && ulimit -Sx "1$RANDOM$RANDOM"
 handoff_earlier=(/proc/[0-9]*)
 handoff_read_tag() {
@@ -73,13 +82,14 @@ handoff_wait() {
   set +eu
   IFS=$' \t\n'
   TMOUT=0 read -r exit_code || { echo "handoff: the shell that waits for the command was killed" >&2; return 1; }
-  ((exit_code == 0)) || return "$exit_code"
+  ((exit_code == 0 && $1 > 0)) || return "$exit_code"
   failure=
   remaining_seconds=$(($2 && SECONDS > $1 ? SECONDS : $1))
   handoff_read_tag /proc/self 2>&- && own_tag=$tag
-  while ! read -t 0 || handoff_find_processes || handoff_find_processes; do
+  while ! read -t 0 || { [[ ! $handoff_is_captured ]] && { handoff_find_processes || handoff_find_processes; }; }; do
     if ((remaining_seconds-- > 0)); then
       read -t 0 && sleep 1 || { read -rt 1 line; failure+=$line; }
+      [[ $handoff_is_captured ]] && read -t 0 && break
       handoff_find_processes || { read -t 0 && continue; }
       { printf %s "${names:-processes that the container does not list}" > .handoff/background; } 2>&-
     else

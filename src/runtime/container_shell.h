@@ -15,7 +15,8 @@ inline constexpr std::string_view kContainerScriptPrefix = "handoff_worker=/proc
 
 // Does what the worker cannot do from outside a container. It records that the command has started, and makes TMPDIR
 // valid in the container's file system. In a PID namespace of its own it also waits for the command's background
-// processes, because the kernel kills them when the first process of the namespace exits.
+// processes, because the kernel kills them when the first process of the namespace exits. It does so too
+// under a wrapper that reads a pipe from the command until EOF, because that wrapper exits only after those processes.
 class ContainerShell {
  public:
   explicit ContainerShell(const Sandbox& sandbox) : sandbox_(sandbox) {}

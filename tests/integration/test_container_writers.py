@@ -85,6 +85,7 @@ def test_container_of_a_shell_list_waits_for_its_writer(start_cluster, tmp_path,
     commands = {"bash": ["bash", "-c", script], "sh": ["/bin/sh", "-e", "-c", script]}
     (tmp_path / "write.sh").write_text(script)
     commands["file"] = ["bash", str(tmp_path / "write.sh")]
+    commands["arguments"] = ["bash", "-c", script.replace("echo b", 'echo "$1"'), "bash", "b"]
     tasks = make_tasks(commands, wrapper=wrapper)
     tasks += make_tasks({"without-bash": ["/bin/sh", "-c", "echo $0 > out/x"]}, wrapper=f"{CONTAINER} env PATH=/absent")
     cluster = start_cluster(worker_count=1, cpus=len(tasks))

@@ -1,7 +1,9 @@
 // Runs its arguments as a command, exits with that command's code, and leaves a child subreaper that records how the
-// command's orphans end. Without arguments, it exits with 0. It runs in any container, and each sandbox gets a copy, so
-// it uses no C library. See journal/bug-container-hides-writers.md.
+// command's orphans end, and kills them if the command fails or the shell stops waiting. Without arguments, it exits
+// with 0. It runs in any container, and each sandbox gets a copy, so it uses no C library. See
+// journal/bug-container-hides-writers.md.
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -112,6 +114,20 @@ long read_local_id(long process) {
   return id;
 }
 
+// Returns true also if the process has no status in /proc.
+bool may_have_pending_kill(long process) {
+  constexpr char kLabel[] = "\nShdPnd:\t";
+  constexpr size_t kDigitIndex = 13;  // Of 16 hexadecimal digits. SIGKILL is the lowest bit of this one.
+  Text text;
+  load_file(append_process_directory(text, process).append_text("/status"));
+  for (const char* next = text.bytes; next + sizeof(kLabel) + kDigitIndex < text.bytes + text.size; ++next) {
+    if (!starts_with(next, kLabel)) continue;
+    const char digit = next[sizeof(kLabel) - 1 + kDigitIndex];
+    return (digit <= '9' ? digit - '0' : digit - 'a') % 2 != 0;
+  }
+  return true;
+}
+
 // A process loses its address space before its descriptors.
 bool is_exiting(long process) {
   Text path;
@@ -193,6 +209,7 @@ class OrphanTable {
       entry.stdin_pipe = read_pipe_inode(child, 0);
       entry.stdout_pipe = read_pipe_inode(child, 1);
       entry.record.was_exiting = entry.stdout_pipe < 0 && is_exiting(child);
+      entry.record.outlived_kill = !may_have_pending_kill(child) && !is_exiting(child);
     });
     const long log_pipes[] = {read_pipe_inode(self_, 1), read_pipe_inode(self_, 2)};
     for (Entry& entry : entries_) {
@@ -213,6 +230,22 @@ class OrphanTable {
       inspect_tree(child, directory, stdin_pipe > 0, 0, find_child(child).record);
       for (Entry& entry : entries_) entry.record.feeds_unread_pipe &= entry.stdout_pipe != stdin_pipe;
     });
+  }
+
+  // Kills the orphans, and then those that they leave. Returns the id of one, or 0 if it could kill none.
+  long kill_processes() const {
+    long killed_process = 0;
+    for (bool has_killed = true; has_killed;) {
+      has_killed = false;
+      visit_children(self_, [&](long child) {
+        const long process = has_foreign_ids_ ? read_local_id(child) : child;
+        if (process <= 0 || make_call(SYS_kill, process, SIGKILL) != 0) return;
+        make_call(SYS_wait4, process);
+        killed_process = process;
+        has_killed = true;
+      });
+    }
+    return killed_process;
   }
 
   OrphanRecord take_record(long process) {
@@ -269,25 +302,38 @@ void report_orphan(const OrphanRecord& record) {
   make_call(SYS_write, kShellPipeDescriptor, +kLine, sizeof(kLine) - 1);
 }
 
-void record_failed_orphans(long command_exit_ns) {
+bool is_shell_waiting() {
+  pollfd request{kShellPipeDescriptor, 0, 0};
+  const timespec timeout{};
+  make_call(SYS_ppoll, &request, 1, &timeout);
+  return (request.revents & POLLERR) == 0;
+}
+
+void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long command_exit_ns) {
   const uint64_t child_signal = 1 << (SIGCHLD - 1);
   make_call(SYS_rt_sigprocmask, SIG_BLOCK, &child_signal, nullptr, sizeof(child_signal));
   // Those that are zombies already have ended before the command.
   while (make_call(SYS_wait4, -1, nullptr, WNOHANG) > 0) {
   }
-  static OrphanTable orphans;
   orphans.inspect_pipes();
   orphans.inspect_processes();
   const long start_ms = read_time_ms();
   int status = 0;
   for (long process; (process = make_call(SYS_wait4, -1, &status, WNOHANG)) >= 0;) {
+    if (process == 0 && !is_shell_waiting()) {
+      // The record fails the task even if the wrapper drops the shell's exit code.
+      const auto killed_process = static_cast<int32_t>(orphans.kill_processes());
+      if (keeps_records && killed_process != 0)
+        report_orphan({.process = killed_process, .wait_status = W_EXITCODE(kTimeoutExitCode, 0)});
+      return;
+    }
     if (process == 0) {
       make_call(SYS_rt_sigtimedwait, &child_signal, nullptr, &kInspectionInterval, sizeof(child_signal));
       orphans.inspect_processes();
       continue;
     }
     OrphanRecord record = orphans.take_record(process);
-    if (status == 0) continue;
+    if (status == 0 || !keeps_records) continue;
     record.wait_status = status;
     record.delay_ms = read_time_ms() - start_ms;
     record.command_exit_ns = command_exit_ns;
@@ -302,6 +348,7 @@ void record_failed_orphans(long command_exit_ns) {
   const long default_action[4] = {};
   long inherited_action[4] = {};
   make_call(SYS_rt_sigaction, SIGCHLD, +default_action, +inherited_action, sizeof(uint64_t));
+  const bool keeps_records = make_call(SYS_faccessat, AT_FDCWD, +kOrphanRecordsPath, F_OK) != -ENOENT;
   const long command = make_call(SYS_clone, SIGCHLD);
   if (command == 0) {
     make_call(SYS_rt_sigaction, SIGCHLD, +inherited_action, nullptr, sizeof(uint64_t));
@@ -316,7 +363,13 @@ void record_failed_orphans(long command_exit_ns) {
   const long command_exit_ns = read_time_ns(CLOCK_REALTIME);
   const unsigned char exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   make_call(SYS_write, result_descriptor, &exit_code, 1);
-  if (exit_code == 0) record_failed_orphans(command_exit_ns);
+  static OrphanTable orphans;
+  if (exit_code == 0) {
+    record_failed_orphans(orphans, keeps_records, command_exit_ns);
+  } else {
+    orphans.inspect_pipes();
+    orphans.kill_processes();
+  }
   exit_process(0);
 }
 

@@ -6,11 +6,14 @@
 
 namespace handoff::worker {
 
-// Relative to the working directory. The file is a sequence of OrphanRecord.
+// Relative to the working directory. The file is a sequence of OrphanRecord. It is absent if no status matters.
 inline constexpr char kOrphanRecordsPath[] = ".handoff/orphans";
 
 // The pipe that the shell of container_shell.cc reads.
 inline constexpr int kShellPipeDescriptor = 199;
+
+// That shell's exit code at `background_timeout`.
+inline constexpr int kTimeoutExitCode = 119;
 
 // A process that has outlived the command, and has then ended with a nonzero status.
 struct OrphanRecord {
@@ -25,6 +28,7 @@ struct OrphanRecord {
   // The rest is from the time of the command's exit.
   uint8_t was_exiting = 0;        // So it has not outlived the command.
   uint8_t feeds_unread_pipe = 0;  // Its stdout is a pipe that is neither a log nor, then or later, an orphan's stdin.
+  uint8_t outlived_kill = 0;      // It was alive without a pending SIGKILL, so the command has not sent it one.
 };
 
 // Scripts send the other signals to the daemons that they no longer need.
@@ -37,6 +41,12 @@ constexpr bool is_crash_signal(int signal_number) {
 constexpr bool is_intended_signal(const OrphanRecord& record, int signal_number) {
   // A process that the command's last `kill` has signaled ends sooner.
   constexpr int64_t kMinUnintendedSignalMs = 2000;
+  // SIGKILL has no handler, so only a shell that reports it for a child needs time.
+  constexpr int64_t kMinUnintendedKillReportMs = 250;
+  if (signal_number == SIGKILL && record.writes_output && record.outlived_kill &&
+      (record.wait_status == SIGKILL || record.delay_ms >= kMinUnintendedKillReportMs)) {
+    return false;
+  }
   return signal_number > 0 && signal_number < NSIG && !is_crash_signal(signal_number) &&
          (!record.writes_output || record.delay_ms < kMinUnintendedSignalMs);
 }
