@@ -11,6 +11,7 @@
 #include "base/child_process.h"
 #include "base/file.h"
 #include "group/etcd_program.h"
+#include "group/free_space.h"
 #include "net/access_file.h"
 
 namespace handoff {
@@ -103,8 +104,15 @@ void EtcdConsensus::accept_tunnel(std::shared_ptr<Connection> connection) {
 
 void EtcdConsensus::poll_process() {
   if (!state_.failure.ok()) return;
-  if (waitpid(process_id_, nullptr, WNOHANG) != 0) {
+  if (int wait_status = 0; waitpid(process_id_, &wait_status, WNOHANG) != 0) {
     process_id_ = 0;
+    // On a full disk, etcd cannot log the cause either.
+    const uint64_t free_bytes = measure_member_space(options_.state_directory).free_bytes.value_or(UINT64_MAX);
+    if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) != 0 && free_bytes < kEtcdReserveBytes) {
+      state_.failure = make_errno_status(ENOSPC, fmt::format("etcd has exited, and {} has free_bytes={}",
+                                                             options_.state_directory.string(), free_bytes));
+      return;
+    }
     const std::string log = read_file(log_path_).value_or("");
     state_.failure = absl::AbortedError(fmt::format("etcd has exited; {} has: {}", log_path_.string(),
                                                     log.substr(log.size() - std::min(log.size(), kQuotedLogBytes))));

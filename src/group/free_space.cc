@@ -14,8 +14,6 @@ namespace {
 
 // The stored graph, etcd's write-ahead log and etcd's database.
 constexpr uint64_t kCopiesPerMember = 3;
-// etcd allocates its write-ahead log in files of 64 MB.
-constexpr uint64_t kReserveBytes = 64 << 20;
 
 }  // namespace
 
@@ -41,7 +39,7 @@ absl::Status check_free_space(const FreeSpace& free_space, uint64_t graph_bytes)
     const uint64_t member_count =
         file_system_id == 0 ? 1 : std::ranges::count(free_space, file_system_id, &MemberSpace::file_system_id);
     const uint64_t copy_bytes = member_count * kCopiesPerMember * graph_bytes;
-    const uint64_t needed_bytes = copy_bytes + member_count * kReserveBytes;
+    const uint64_t needed_bytes = copy_bytes + member_count * kEtcdReserveBytes;
     if (!free_bytes || *free_bytes >= needed_bytes) continue;
     if (2 * ++low_count < kGroupSize && (!has_unknown_member || *free_bytes >= copy_bytes)) continue;
     return absl::ResourceExhaustedError(

@@ -11,6 +11,9 @@
 
 namespace handoff {
 
+// etcd allocates its write-ahead log in files of 64 MB.
+inline constexpr uint64_t kEtcdReserveBytes = 64 << 20;
+
 // The file system of a member's state directory.
 struct MemberSpace {
   std::optional<uint64_t> free_bytes;  // Absent: unknown, or the member is not current.

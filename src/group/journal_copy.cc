@@ -163,6 +163,12 @@ absl::Status JournalCopy::apply_command(const RepairGraph& command) {
   return absl::OkStatus();
 }
 
+absl::Status JournalCopy::apply_command(ProbeDisk /*command*/) {
+  // The file already has this number. The commands that store something report errors.
+  store_reserved_generation(state_directory_, state_.reserved_generation).IgnoreError();
+  return absl::OkStatus();
+}
+
 absl::Status JournalCopy::apply_operation(pb::LogOperation& operation) {
   if (operation.has_checkpoint_start()) return start_checkpoint(operation.checkpoint_start());
   if (get_target_segment() == nullptr) return absl::OkStatus();

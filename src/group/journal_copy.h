@@ -41,7 +41,10 @@ struct RepairGraph {
   std::string token;
 };
 
-using CopyCommand = std::variant<JoinGeneration, SkipEntries, ApplyEntry, RepairGraph>;
+// Changes nothing, and returns only if the disk answers.
+struct ProbeDisk {};
+
+using CopyCommand = std::variant<JoinGeneration, SkipEntries, ApplyEntry, RepairGraph, ProbeDisk>;
 
 // Everything in it is durable.
 struct CopyState {
@@ -82,6 +85,7 @@ class JournalCopy {
   absl::Status apply_command(SkipEntries command);
   absl::Status apply_command(ApplyEntry& command);
   absl::Status apply_command(const RepairGraph& command);
+  absl::Status apply_command(ProbeDisk command);
   absl::Status apply_operation(pb::LogOperation& operation);
   absl::Status find_missing_graphs(const pb::LogOperation::GraphList& needed_graphs);
   absl::Status remove_other_graphs(const std::set<std::string>& live_tokens);

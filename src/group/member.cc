@@ -16,6 +16,8 @@ constexpr int kTermRevisionBits = 40;
 constexpr TimeUs kAnnouncementUs = 1500 * kMillisecond;
 // An idle leader appends four entries per second, and an election takes up to 1.5 s.
 constexpr TimeUs kCutOffTimeoutUs = 2 * kSecond;
+// With the second after which a disk counts as hung, it must be well below the timeouts of check_membership.
+constexpr TimeUs kDiskProbeIntervalUs = 3 * kSecond;
 constexpr TimeUs kCompactionIntervalUs = kSecond;
 // Entries are kept for a member that has been silent for up to this long. It then needs a full checkpoint.
 constexpr TimeUs kRetentionUs = 10 * kSecond;
@@ -41,6 +43,7 @@ void Member::handle_tick() {
   }
   membership_ ? check_membership() : seek_generation();
   if (membership_) {
+    probe_idle_disk();
     follow_log();
     reconfigure_consensus();
     check_election();
@@ -155,7 +158,15 @@ void Member::handle_damaged_graph(std::string token) { queue_copy_command(Repair
 
 void Member::queue_copy_command(CopyCommand command) {
   ++pending_command_count_;
+  copy_idle_us_ = 0;
   host_.queue_copy_command(std::move(command));
+}
+
+// The consensus writes to the same disk before it delivers an entry, so a hang may leave the copy without a command.
+void Member::probe_idle_disk() {
+  if (pending_command_count_ > 0) return;
+  copy_idle_us_ += kTickIntervalUs;
+  if (copy_idle_us_ >= kDiskProbeIntervalUs) queue_copy_command(ProbeDisk{});
 }
 
 void Member::advance_log() {

@@ -130,6 +130,7 @@ class Member {
   void handle_entry(Revision revision, const std::string& bytes);
   void handle_gap();
   void queue_copy_command(CopyCommand command);
+  void probe_idle_disk();
   Revision get_majority_revision() const;
   void compact_log();
   void update_free_space();
@@ -141,6 +142,7 @@ class Member {
   size_t pending_command_count_ = 0;
   TimeUs copy_wait_us_ = 0;       // Since the last progress of the pending commands.
   TimeUs copy_step_wait_us_ = 0;  // Since their last step.
+  TimeUs copy_idle_us_ = 0;       // For how long no command has been pending.
   TimeUs scheduler_wait_us_ = 0;  // Since the last handle_scheduler_progress.
   uint64_t incarnation_;
   size_t worker_count_ = 0;

@@ -219,8 +219,9 @@ void Member::leave_generation(std::string_view reason) {
 // member is silent or stalled.
 void Member::check_membership() {
   if (const absl::Status failure = membership_->consensus->get_state().failure; !failure.ok()) {
-    if (host_.get_time() - membership_->last_entry_at_us > kRestartIntervalUs) leave_generation(get_message(failure));
-    return;
+    if (host_.get_time() - membership_->last_entry_at_us <= kRestartIntervalUs) return;
+    // On a full disk, a new participant would fail likewise.
+    return get_errno(failure) == ENOSPC ? host_.report_failure(failure) : leave_generation(get_message(failure));
   }
   if (are_peers_waiting()) return leave_generation("both other members have left it");
   bool are_all_responsive = !is_disk_hung() && !is_scheduler_hung();

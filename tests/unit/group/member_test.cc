@@ -27,7 +27,7 @@ class MemberTest : public testing::Test, public MemberHost {
   std::unique_ptr<Consensus> start_consensus(const pb::Generation& /*generation*/, bool is_founder) override {
     return model_.start_participant(0, std::make_shared<Process>(network_.events), is_founder);
   }
-  void queue_copy_command(CopyCommand /*command*/) override {}
+  void queue_copy_command(CopyCommand /*command*/) override { ++queued_command_count_; }
   void publish_status(const pb::MemberStatus& /*status*/) override {}
   void begin_term(uint64_t /*position*/) override {}
   void report_term_progress(const LeaderProgress& /*progress*/, bool /*is_checkpoint_requested*/) override {}
@@ -35,7 +35,16 @@ class MemberTest : public testing::Test, public MemberHost {
   void report_failure(const absl::Status& cause) override { failure_.Update(cause); }
   void TearDown() override { EXPECT_EQ(failure_, absl::OkStatus()); }
 
+  // Runs a tick with responsive peers, on a disk that completes each command at once unless it hangs.
+  void run_tick(uint64_t seen_incarnation, bool is_disk_hung = false) {
+    if (!is_disk_hung && queued_command_count_ > 0)
+      member_.handle_copy_progress({}, std::exchange(queued_command_count_, 0));
+    member_.handle_scheduler_progress();
+    send_waiting_statuses(seen_incarnation);
+  }
+
   absl::Status failure_;
+  size_t queued_command_count_ = 0;
   GroupNetwork network_{1};
   ConsensusModel model_{network_};
   Member member_{0, {}, *this};
@@ -75,18 +84,36 @@ TEST_F(MemberTest, StaysInItsGenerationWhileItsConsensusDownloads) {
   const uint64_t incarnation = member_.get_status().incarnation();
   send_waiting_statuses(incarnation);
   const uint64_t generation_id = member_.get_generation_id();
-  member_.handle_copy_progress({}, 1);
   const auto run_ticks = [&](uint64_t bytes_per_tick) {
     for (const TimeUs end_us = get_time() + 60 * kSecond; get_time() < end_us; network_.events.run_step()) {
       model_.add_downloaded_bytes(bytes_per_tick);
-      member_.handle_scheduler_progress();
-      send_waiting_statuses(incarnation);
+      run_tick(incarnation);
       if (member_.get_generation_id() != generation_id) return false;
     }
     return true;
   };
   EXPECT_TRUE(run_ticks(100'000));
   EXPECT_FALSE(run_ticks(0));
+}
+
+// The consensus delivers no entry, as if it were blocked on the same disk.
+TEST_F(MemberTest, StaysInItsGenerationAndThenFailsWhileItsIdleDiskHangs) {
+  const uint64_t incarnation = member_.get_status().incarnation();
+  send_waiting_statuses(incarnation);
+  const uint64_t generation_id = member_.get_generation_id();
+  const auto run_hung_ticks = [&](TimeUs duration_us) {
+    for (; duration_us > 0; duration_us -= Member::kTickIntervalUs) run_tick(incarnation, /*is_disk_hung=*/true);
+  };
+  run_tick(incarnation);
+  run_hung_ticks(5 * kSecond);
+  EXPECT_TRUE(member_.get_status().is_stalled());
+  run_hung_ticks(50 * kSecond);
+  run_tick(incarnation);
+  EXPECT_EQ(member_.get_generation_id(), generation_id);
+  EXPECT_FALSE(member_.get_status().is_stalled());
+  EXPECT_EQ(failure_, absl::OkStatus());
+  run_hung_ticks(Member::kDiskTimeoutUs + 5 * kSecond);
+  EXPECT_TRUE(absl::IsUnavailable(std::exchange(failure_, {})));
 }
 
 }  // namespace
