@@ -63,7 +63,8 @@ absl::Status SchedulerClient::describe_failure(const absl::Status& cause) const 
 absl::Status SchedulerClient::connect_once() {
   if (get_time_us() >= next_reload_us_) {
     next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
-    access_ = reload_access(access_);
+    // A copy of this client may have replaced the shared key, so the file is not compared with access_.secret.
+    if (Access access = reload_rejected_access(access_); tls_.has_secret(access.secret)) access_ = std::move(access);
   }
   leader_ = {};
   can_group_elect_ = false;

@@ -80,10 +80,16 @@ void MemberWatcher::check_connections() {
   const bool is_member_missing = count_members([this](size_t index) { return !get_error(index).ok(); }) > 0;
   if (is_member_missing && (options_.own_index || !get_leader()) && get_time_us() >= next_reload_us_) {
     next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
-    // A member's index is its identity, so a member ignores a file that moves its own address.
-    if (Access access = reloader_.reload(access_);
-        access.is_group() &&
-        (!options_.own_index || access.schedulers[*options_.own_index] == access_.schedulers[*options_.own_index])) {
+    Access access = reloader_.reload(access_);
+    // A member's index is its identity, so a member ignores a file that changes its own address, or that moves the
+    // address of a connected member to another index.
+    const auto is_displaced = [&](size_t index) {
+      const Address& address = access_.schedulers[index];
+      return access.schedulers[index] != address &&
+             (index == options_.own_index ||
+              (get_status(index) != nullptr && std::ranges::count(access.schedulers, address) > 0));
+    };
+    if (access.is_group() && (!options_.own_index || count_members(is_displaced) == 0)) {
       const Access previous = std::exchange(access_, std::move(access));
       for (size_t index = 0; index < kGroupSize; ++index) {
         if (previous.schedulers[index] != access_.schedulers[index]) watches_[index] = {};

@@ -93,10 +93,11 @@ Access generate_access(std::vector<Address> schedulers) {
   return {std::move(schedulers), generate_random_hex(kSecretBytes)};
 }
 
-absl::Status write_access_file(const std::filesystem::path& named_path, const Access& access) {
+absl::Status write_access_file(const std::filesystem::path& named_path, const Access& access, bool follows_link) {
   // Those who read the target of a link must get the new addresses too.
   std::error_code error;
-  const std::filesystem::path path = is_symlink(named_path, error) ? canonical(named_path, error) : named_path;
+  const std::filesystem::path path =
+      follows_link && is_symlink(named_path, error) ? canonical(named_path, error) : named_path;
   if (path.empty() || is_other(path, error)) {
     return absl::InvalidArgumentError(
         fmt::format("{} is neither a regular file nor a link to one", named_path.string()));

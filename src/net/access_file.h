@@ -28,8 +28,9 @@ absl::Status check_scheduler_addresses(const std::vector<Address>& schedulers);
 // Returns an Access with a new random secret.
 Access generate_access(std::vector<Address> schedulers);
 
-// Creates or replaces `path` atomically and durably, with mode 0600.
-absl::Status write_access_file(const std::filesystem::path& path, const Access& access);
+// Creates or replaces `path` atomically and durably, with mode 0600. If `path` is a symbolic link, `follows_link`
+// selects whether its target or the link itself is replaced.
+absl::Status write_access_file(const std::filesystem::path& path, const Access& access, bool follows_link = true);
 
 // Refuses a file that the group or others can read or write.
 absl::StatusOr<Access> read_access_file(const std::filesystem::path& path);

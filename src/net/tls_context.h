@@ -25,6 +25,7 @@ class TlsContext {
 
   // Applies to the later handshakes of all copies.
   void replace_secret(std::string_view secret);
+  bool has_secret(std::string_view secret) const { return get_key() == derive_key(secret); }
 
  private:
   friend class TlsSession;
@@ -35,6 +36,7 @@ class TlsContext {
     Key key;
   };
 
+  static Key derive_key(std::string_view secret);
   Key get_key() const;
 
   std::shared_ptr<ssl_ctx_st> context_;

@@ -145,11 +145,17 @@ TlsContext::TlsContext(std::string_view secret) {
   replace_secret(secret);
 }
 
+TlsContext::Key TlsContext::derive_key(std::string_view secret) {
+  Key key{};
+  HANDOFF_CHECK(
+      HMAC(EVP_sha256(), secret.data(), secret.size(), as_unsigned(kKeyLabel), kKeyLabel.size(), key.data(), nullptr),
+      "{}", take_openssl_error().ToString());
+  return key;
+}
+
 void TlsContext::replace_secret(std::string_view secret) {
   const std::lock_guard lock(key_->mutex);
-  HANDOFF_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), as_unsigned(kKeyLabel), kKeyLabel.size(),
-                     key_->key.data(), nullptr),
-                "{}", take_openssl_error().ToString());
+  key_->key = derive_key(secret);
 }
 
 TlsContext::Key TlsContext::get_key() const {
