@@ -23,6 +23,21 @@ pb::ClusterDescription describe_cluster(const fs::path& access_path, const Acces
   return description;
 }
 
+// A member's index is its identity, so members that disagree about it form no majority.
+absl::Status check_member_order(const Access& source, const Access& access) {
+  for (size_t index = 0; source.is_group() && access.is_group() && index < kGroupSize; ++index) {
+    const size_t source_index =
+        std::ranges::find(source.schedulers, access.schedulers[index]) - source.schedulers.begin();
+    if (source_index == index || source_index == kGroupSize) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("--scheduler {} is member {} in {} and would become member {}; keep the order of {}, and write a "
+                    "new address in the position of the one that it replaces",
+                    format_address(access.schedulers[index]), source_index + 1, source.path.string(), index + 1,
+                    format_addresses(source.schedulers)));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<fs::path> get_access_path(const CommonArguments& common) {
@@ -51,6 +66,7 @@ CommandResult run_access_create_command(const CommonArguments& common, const std
   HANDOFF_RETURN_IF_ERROR(add_context(check_scheduler_addresses(access.schedulers), "--scheduler"));
   if (!secret_source.empty()) {
     HANDOFF_ASSIGN_OR_RETURN(const Access source, read_access_file(secret_source));
+    HANDOFF_RETURN_IF_ERROR(check_member_order(source, access));
     access.secret = source.secret;
   }
   if (std::error_code error;
@@ -104,9 +120,10 @@ CommandResult run_cluster_start_command(const CommonArguments& common, const Loc
   }
   // The file of another directory is no copy, even if this one has got its address and secret from there.
   const absl::StatusOr<Access> copy = read_access_file(named_path);
+  std::error_code error;
   const bool is_copy = has_entry(own_path) && copy.ok() && copy->secret == previous_access->secret &&
                        copy->schedulers.front() == previous_access->schedulers.front() &&
-                       !has_entry(named_path.parent_path() / get_scheduler_name(0));
+                       !has_entry(fs::canonical(named_path, error).parent_path() / get_scheduler_name(0));
   HANDOFF_ASSIGN_OR_RETURN(const Access access, start_local_cluster(options, previous_access));
   // A copy from before the cluster became a group has only the first address.
   if (!has_entry(named_path) || (is_copy && !copy->is_group() && access.is_group())) {

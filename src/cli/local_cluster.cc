@@ -12,6 +12,7 @@
 
 #include "base/checksum.h"
 #include "base/file.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "cli/cluster_launcher.h"
 #include "client/manifest.h"
@@ -23,10 +24,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Binds or connects a socket to the abstract name on which the launcher of `access` accepts a request to stop.
-absl::StatusOr<FileDescriptor> open_stop_socket(const Access& access, int (*attach)(int, const sockaddr*, socklen_t)) {
+// In the cluster's directory. It has the name of the stop socket, because the access file may get another secret.
+constexpr char kStopSocketFileName[] = "stop-socket";
+
+// The abstract name on which the launcher that has started with `access` accepts a request to stop.
+std::string get_stop_socket_name(const Access& access) {
+  return fmt::format("handoff-cluster-{:016x}", hash_bytes(access.secret).low);
+}
+
+// Binds or connects a socket to the abstract name `socket_name`.
+absl::StatusOr<FileDescriptor> open_stop_socket(std::string_view socket_name,
+                                                int (*attach)(int, const sockaddr*, socklen_t)) {
   sockaddr_un name{.sun_family = AF_UNIX};
-  fmt::format_to(name.sun_path + 1, "handoff-cluster-{:016x}", hash_bytes(access.secret).low);
+  socket_name.copy(name.sun_path + 1, sizeof(name.sun_path) - 1);
   FileDescriptor result(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (attach(result.get(), reinterpret_cast<const sockaddr*>(&name), sizeof(name)) != 0) {
     return make_errno_status(errno, "the socket of the local cluster");
@@ -34,15 +44,25 @@ absl::StatusOr<FileDescriptor> open_stop_socket(const Access& access, int (*atta
   return result;
 }
 
+// Returns once the launcher on `socket_name` has exited. A non-empty `directory` must be that launcher's.
+absl::Status request_stop(std::string_view socket_name, const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor connection, open_stop_socket(socket_name, &connect));
+  write_all(connection.get(), get_directory_id(directory)).IgnoreError();
+  shutdown(connection.get(), SHUT_WR);
+  if (!receive_launcher_message(connection.get(), 0).empty()) {
+    return absl::NotFoundError(fmt::format(
+        "no cluster runs in {}; the one with the same access file runs in another directory", directory.string()));
+  }
+  if (!open_stop_socket(socket_name, &connect).ok()) return absl::OkStatus();
+  return absl::PermissionDeniedError("the local cluster belongs to another user");
+}
+
 Access generate_loopback_access() { return generate_access({{"127.0.0.1", 0}}); }
 
 // A worker that is not started keeps its files from the jobs that continue.
 absl::Status check_omitted_workers(const LocalClusterOptions& options) {
   uint32_t required_count = 0;
-  for (const std::string& name : list_directory(options.directory).value_or(std::vector<std::string>())) {
-    uint32_t index = 0;
-    if (absl::string_view suffix = name; !absl::ConsumePrefix(&suffix, "worker-") || !absl::SimpleAtoi(suffix, &index))
-      continue;
+  for (const auto& [index, name] : list_omitted_workers(options)) {
     const auto names = list_directory(options.directory / name / "jobs");
     if (names.ok() && !names->empty()) required_count = std::max(required_count, index + 1);
   }
@@ -57,6 +77,17 @@ absl::Status check_omitted_workers(const LocalClusterOptions& options) {
 fs::path get_cluster_access_path(const fs::path& cluster_directory) { return cluster_directory / "access"; }
 
 std::string get_scheduler_name(size_t index) { return index == 0 ? "scheduler" : fmt::format("scheduler-{}", index); }
+
+std::map<uint32_t, std::string> list_omitted_workers(const LocalClusterOptions& options) {
+  std::map<uint32_t, std::string> names;
+  for (const std::string& name : list_directory(options.directory).value_or(std::vector<std::string>())) {
+    uint32_t index = 0;
+    if (absl::string_view suffix = name;
+        absl::ConsumePrefix(&suffix, "worker-") && absl::SimpleAtoi(suffix, &index) && index >= options.worker_count)
+      names[index] = name;
+  }
+  return names;
+}
 
 uint32_t get_cpu_share(uint32_t worker_count) {
   return std::max(1U, worker::read_cpu_limit() / std::max(1U, worker_count));
@@ -73,15 +104,15 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
   // A single scheduler becomes the first member.
   while (access->schedulers.size() < options.scheduler_count)
     access->schedulers.push_back({access->schedulers.front().host, 0});
-  const absl::StatusOr<FileDescriptor> listener = open_stop_socket(*access, &bind);
+  const absl::StatusOr<FileDescriptor> listener = open_stop_socket(get_stop_socket_name(*access), &bind);
   if (get_errno(listener.status()) == EADDRINUSE) {
     return absl::AlreadyExistsError(fmt::format("a local cluster already runs at {}; `handoff cluster stop` stops it",
                                                 format_address(access->schedulers.front())));
   }
   HANDOFF_RETURN_IF_ERROR(listener.status());
   if (listen(listener->get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
-  HANDOFF_RETURN_IF_ERROR(
-      make_private_directory(options.directory, {"access", "scheduler", "scheduler.log", "worker-[0-9]*"}));
+  HANDOFF_RETURN_IF_ERROR(make_private_directory(
+      options.directory, {"access", "scheduler", "scheduler.log", kStopSocketFileName, "worker-[0-9]*"}));
   HANDOFF_RETURN_IF_ERROR(check_omitted_workers(options));
   // Once the access file names three schedulers, the directory cannot start with one.
   if (access->is_group()) {
@@ -91,23 +122,21 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
     HANDOFF_RETURN_IF_ERROR(status);
   }
   HANDOFF_RETURN_IF_ERROR(start_launcher(options, &*access, *listener).status());
+  // An earlier write would replace the name of a cluster that still runs here with another secret.
+  const absl::Status status = write_file(options.directory / kStopSocketFileName, get_stop_socket_name(*access), 0600);
+  if (!status.ok()) log_warning("{}", get_message(status));
   return *access;
 }
 
 absl::Status stop_local_cluster(const Access& access, const fs::path& directory) {
-  const absl::StatusOr<FileDescriptor> connection = open_stop_socket(access, &connect);
-  if (connection.ok()) {
-    write_all(connection->get(), get_directory_id(directory)).IgnoreError();
-    shutdown(connection->get(), SHUT_WR);
-    if (!receive_launcher_message(connection->get(), 0).empty()) {
-      return absl::NotFoundError(fmt::format(
-          "no cluster runs in {}; the one with the same access file runs in another directory", directory.string()));
-    }
+  absl::Status status = request_stop(get_stop_socket_name(access), directory);
+  if (get_errno(status) == ECONNREFUSED || absl::IsNotFound(status)) {
+    const fs::path own_directory = directory.empty() ? access.path.parent_path() / "." : directory;
+    const absl::StatusOr<std::string> socket_name = read_file(own_directory / kStopSocketFileName);
+    const bool is_own_file = access.path.filename() == get_cluster_access_path({});
+    if (is_own_file && socket_name.ok() && request_stop(*socket_name, own_directory).ok()) return absl::OkStatus();
   }
-  if (connection.ok() && open_stop_socket(access, &connect).ok()) {
-    return absl::PermissionDeniedError("the local cluster belongs to another user");
-  }
-  if (get_errno(connection.status()) != ECONNREFUSED) return connection.status();
+  if (get_errno(status) != ECONNREFUSED) return status;
   return absl::NotFoundError(fmt::format("no cluster of `handoff cluster start` runs on this machine with scheduler={}",
                                          format_address(access.schedulers.front())));
 }

@@ -68,9 +68,11 @@ void add_worker(const pb::WorkerStatus& worker, MetricFamilies& families) {
   const std::string labels = format_label("worker", worker.name());
   families.add_value("worker_stored_bytes", "Bytes on disk.", labels, worker.bytes_stored());
   families.add_value("worker_disk_limit_bytes", "Usable disk space.", labels, worker.disk_limit_bytes());
+  families.add_value("worker_attempts", "Assigned attempts.", labels, worker.attempt_count());
+  // A counter that falls to 0 and returns would count as an increase.
+  if (worker.is_heartbeat_awaited()) return;
   families.add_value("worker_sent_bytes_total", "Object bytes sent.", labels, worker.bytes_sent());
   families.add_value("worker_received_bytes_total", "Object bytes received.", labels, worker.bytes_received());
-  families.add_value("worker_attempts", "Assigned attempts.", labels, worker.attempt_count());
   families.add_value("worker_orphans_total", "Unlisted files found by disk scans.", labels, worker.orphan_count());
 }
 

@@ -156,6 +156,9 @@ pb::WorkerStatus describe_worker(const WorkerEntry& worker, const Policy& policy
   status.set_bytes_sent(std::max(worker.last_heartbeat.bytes_sent(), worker.outgoing.finished_bytes));
   status.set_bytes_received(std::max(worker.last_heartbeat.bytes_received(), worker.incoming.finished_bytes));
   status.set_orphan_count(worker.last_heartbeat.orphan_count());
+  // A heartbeat has disk_limit_bytes=0 only while the disk is full.
+  status.set_is_heartbeat_awaited(worker.last_heartbeat.disk_limit_bytes() == 0 &&
+                                  worker.last_heartbeat.busy_us() == 0 && worker.last_heartbeat.orphan_count() == 0);
   status.set_address(worker.data_address);
   status.set_zone(policy.describe_zone(worker));
   status.set_cpus(worker.cpus);

@@ -24,5 +24,14 @@ TEST(PrometheusTest, EscapesLabelsAndSumsWorkersWithEqualNames) {
   EXPECT_THAT(format_prometheus_metrics(sample), HasSubstr(R"(handoff_worker_stored_bytes{worker="a\"b\\c\nd"} 7)"));
 }
 
+TEST(PrometheusTest, OmitsTheCountersOfAWorkerThatHasNotReportedThem) {
+  Sample sample;
+  pb::WorkerStatus& worker = *sample.workers.Add();
+  worker.set_name("a");
+  EXPECT_THAT(format_prometheus_metrics(sample), HasSubstr(R"(handoff_worker_orphans_total{worker="a"} 0)"));
+  worker.set_is_heartbeat_awaited(true);
+  EXPECT_THAT(format_prometheus_metrics(sample), testing::Not(HasSubstr("_total")));
+}
+
 }  // namespace
 }  // namespace handoff

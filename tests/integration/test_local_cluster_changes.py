@@ -1,0 +1,90 @@
+"""`cluster start` and `cluster stop` after a change of the worker count or of the access file."""
+
+import json
+import shutil
+from contextlib import ExitStack
+
+import pytest
+from harness import read_tree, run_handoff
+from test_local_cluster import ENVIRONMENT
+
+NEVER_JOB = """
+[tasks.produce]
+rerun = "never"
+outputs = ["x"]
+command = "echo x > out/x"
+[tasks.consume]
+inputs = ["produce/x"]
+outputs = ["x"]
+results = ["x"]
+command = "cat in/produce/x > out/x"
+"""
+
+
+def run_cluster_command(*arguments, **options):
+    return run_handoff("cluster", *arguments, env=ENVIRONMENT, **options)
+
+
+@pytest.fixture
+def start_local_cluster(tmp_path):
+    """Returns a function that starts a cluster. The teardown stops it with a copy of its access file."""
+    with ExitStack() as teardown:
+
+        def start(directory, *arguments):
+            run_cluster_command("start", "--directory", directory, *arguments)
+            copy = shutil.copy(directory / "access", tmp_path / f"{directory.name}-copy")
+            teardown.callback(run_cluster_command, "stop", "--access", copy, exit_code=None)
+
+        yield start
+
+
+@pytest.mark.parametrize("has_live_job", [False, True])
+def test_job_does_not_wait_for_an_omitted_worker(start_local_cluster, tmp_path, results, has_live_job):
+    directory = tmp_path / "cluster"
+    access = ["--access", directory / "access"]
+    options = ["--cpus", 2, "--scheduler-option=--lease=3s"]
+    start_local_cluster(directory, "--workers", 2, *options)
+    if has_live_job:  # `cluster stop` then kills the workers. No worker has the CPUs, so none gets a file.
+        (tmp_path / "wide.jsonl").write_text(json.dumps({"name": "wide", "command": "true", "cpus": 64}))
+        run_handoff("submit", tmp_path / "wide.jsonl", *access)
+    run_cluster_command("stop", *access)
+    start_local_cluster(directory, "--workers", 1, *options)
+    (tmp_path / "job.toml").write_text(NEVER_JOB)
+    run_handoff("run", tmp_path / "job.toml", "--results", results, *access)
+    assert read_tree(results) == {"consume/x": "x\n"}
+
+    run_cluster_command("stop", *access)
+    start_local_cluster(directory, "--workers", 2, *options)
+    workers = json.loads(run_handoff("workers", "--json", *access).stdout)
+    assert [row["state"] for row in workers] == ["active", "active"]
+
+
+@pytest.mark.parametrize("link_name", ["trial/access", "link"])
+def test_start_leaves_the_linked_access_file_of_another_cluster(start_local_cluster, tmp_path, link_name):
+    original = tmp_path / "original/access"
+    start_local_cluster(original.parent, "--workers", 1)
+    run_cluster_command("stop", "--access", original)
+    text = original.read_text()
+    (tmp_path / "trial").mkdir()
+    (tmp_path / link_name).symlink_to(original)
+    if link_name == "link":
+        shutil.copy(original, tmp_path / "trial/access")
+    start_local_cluster(tmp_path / "trial", "--workers", 1, "--schedulers", 3, "--access", tmp_path / link_name)
+    assert original.read_text() == text
+    assert "schedulers" in (tmp_path / "trial/access").read_text()
+
+
+@pytest.mark.parametrize("option, name", [("--directory", "cluster"), ("--access", "cluster/access")])
+def test_cluster_restarts_after_its_access_file_got_a_new_secret(start_local_cluster, tmp_path, option, name):
+    directory = tmp_path / "cluster"
+    start_local_cluster(directory, "--workers", 1)
+    address = json.loads(run_handoff("schedulers", "--json", "--access", directory / "access").stdout)[0]["address"]
+    run_handoff("access", "create", "--scheduler", address, "--output", tmp_path / "new-access")
+    (tmp_path / "new-access").rename(directory / "access")
+    (tmp_path / "backup").mkdir()
+    for file_name in ("access", "stop-socket"):
+        shutil.copy(directory / file_name, tmp_path / "backup")
+    assert "no cluster" in run_cluster_command("stop", "--directory", tmp_path / "backup", exit_code=1).stderr
+    run_cluster_command("start", "--directory", directory, "--workers", 1, exit_code=1)
+    run_cluster_command("stop", option, tmp_path / name)
+    start_local_cluster(directory, "--workers", 1)
