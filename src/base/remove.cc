@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "base/removal_count.h"
 
 namespace handoff {
 namespace {
@@ -69,6 +70,7 @@ absl::StatusOr<std::vector<std::string>> unlink_files(int directory, bool detach
         while (result != 0 && errno == EBUSY && detaches_mounts && detach_mount(directory, entry->d_name)) {
           result = ::unlinkat(directory, entry->d_name, 0);
         }
+        if (result == 0) ++removed_entry_count;
         if (result == 0 || errno == ENOENT) continue;
         if (errno != EISDIR) return make_errno_status(errno, name);
       }
@@ -110,6 +112,7 @@ absl::Status remove_tree(const std::filesystem::path& root, bool detaches_mounts
     if (::unlinkat(levels.empty() ? AT_FDCWD : current.get(), name.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) {
       return make_errno_status(errno, name);
     }
+    ++removed_entry_count;
   }
   return absl::OkStatus();
 }

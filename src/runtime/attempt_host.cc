@@ -5,6 +5,7 @@
 #include "base/cancellation.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "base/removal_count.h"
 #include "base/shortage.h"
 #include "runtime/environment_monitor.h"
 #include "runtime/machine_limits.h"
@@ -90,7 +91,8 @@ void AttemptHost::run_periodic_work() {
   }
   free_bytes += stager_.get_cache().get_idle_bytes();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
-  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, free_bytes, read_busy_time_us()});
+  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, free_bytes, read_busy_time_us(),
+                                     removed_entry_count});
 }
 
 void AttemptHost::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {

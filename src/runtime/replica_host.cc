@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/removal_count.h"
 #include "base/shortage.h"
 #include "runtime/task_runner.h"
 
@@ -163,6 +164,7 @@ void ReplicaHost::start_rename(const RenameReplica& effect, TimeUs deadline_us) 
   };
   asio::post(loop_.download_pool, [this, effect, deadline_us, report_status] {
     const absl::Status status = store_.rename_replica(effect.old_id, effect.id, effect.is_cache);
+    if (status.ok()) ++removed_entry_count;
     if (is_exhaustion(status) && store_.find_replica(effect.old_id) && get_time_us() < deadline_us) {
       return run_after_retry_delay(loop_, [this, effect, deadline_us] { start_rename(effect, deadline_us); });
     }
@@ -191,6 +193,7 @@ absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
   for (const ObjectId& id : std::exchange(remaining_ids, {})) {
     const absl::Status status = store_.delete_replica(id);
     (status.ok() ? event.ids : remaining_ids).push_back(id);
+    if (status.ok()) ++removed_entry_count;
     first_error.Update(status);
   }
   page_cache_.record_event(PageCache::Event::kDeleted, event.ids);

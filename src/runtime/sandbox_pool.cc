@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "base/removal_count.h"
 
 namespace handoff::worker {
 namespace {
@@ -114,7 +115,11 @@ class SandboxCleaner {
     const std::string name = entry.d_name;
     if (name == "." || name == "..") return true;
     if (entry.d_type == DT_REG && keep_file(parent, parent_path, parent_level, name)) return true;
-    if (entry.d_type != DT_DIR) return ::unlinkat(parent, entry.d_name, 0) == 0;
+    if (entry.d_type != DT_DIR) {
+      if (::unlinkat(parent, entry.d_name, 0) != 0) return false;
+      ++removed_entry_count;
+      return true;
+    }
     const std::string path = parent_path + "/" + name;
     const std::optional<Level> level = keep_directory(parent_level, path, name);
     return level ? clean_directory(parent, name, path, *level) : remove_recursively(path).ok();

@@ -169,6 +169,7 @@ struct StatisticsUpdated {
   uint64_t bytes_received = 0;
   uint64_t file_system_free_bytes = UINT64_MAX;
   uint64_t busy_us = 0;
+  uint64_t removed_entry_count = 0;
 };
 
 // Optional. Replaces Config.environment.

@@ -9,6 +9,8 @@
 namespace handoff::worker {
 namespace {
 
+// A longer cleanup reports no progress, because a process that keeps creating files could prolong it without end.
+constexpr TimeUs kMaxCleanupUs = 600 * kSecond;
 constexpr TimeUs kMinBackoffUs = 20 * kMillisecond;
 constexpr TimeUs kMaxBackoffUs = kSecond;
 constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
@@ -183,6 +185,8 @@ void Worker::send_frame() {
     heartbeat->set_orphan_count(orphan_count_);
     heartbeat->set_is_idle(context_.now_us >= get_idle_deadline());
     heartbeat->set_busy_us(statistics_.busy_us);
+    if (is_cleaning_ && context_.now_us - hello_sent_at_us_ < kMaxCleanupUs)
+      heartbeat->set_removed_entry_count(statistics_.removed_entry_count);
     // The scheduler counts a deleted replica as free at once.
     replicas_.mark_overdue_deletes();
     heartbeat->set_disk_limit_bytes(subtract_saturating(get_usable_disk_bytes(), context_.disk.overdue_bytes));

@@ -437,6 +437,8 @@ void record_contact(State& state, WorkerEntry& worker) {
 
 void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& heartbeat) {
   state.outbox.add_heartbeat_ack(worker, heartbeat.sent_at_us());
+  if (heartbeat.removed_entry_count() > worker.last_heartbeat.removed_entry_count())
+    state.cleanup_start_times.erase(worker.index);  // The cleanup advances, so its timeout starts again.
   worker.last_heartbeat = heartbeat;
   worker.peak_bytes_stored = std::max(worker.peak_bytes_stored, heartbeat.bytes_stored());
   if (std::exchange(worker.capacity_bytes, heartbeat.disk_limit_bytes()) < heartbeat.disk_limit_bytes()) {

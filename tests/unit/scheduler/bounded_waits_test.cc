@@ -84,6 +84,27 @@ TEST_F(BoundedWaitsTest, OutputOfAWorkerWithAStuckCleanupIsRecomputed) {
   EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
 }
 
+TEST_F(BoundedWaitsTest, CleanupIsStuckOnlyOnceItHasStoppedAdvancing) {
+  store_output("consistent");
+  add_worker(1);
+  start_stuck_handshake({replica_});
+  responsive_worker_ids_.erase(kHolderId);
+  pb::WorkerMessage message;
+  message.mutable_heartbeat()->set_disk_limit_bytes(kDiskLimitBytes);
+  const auto send_heartbeats = [&](int lease_count, uint64_t step) {
+    for (int index = 0; index < 4 * lease_count; ++index) {
+      message.mutable_heartbeat()->set_removed_entry_count(message.heartbeat().removed_entry_count() + step);
+      send_message(kHolderId, message);
+      advance_time(kLeaseUs / 4);
+    }
+  };
+  send_heartbeats(20, 1);
+  send_heartbeats(5, 0);
+  EXPECT_THAT(assigned_attempts_[1], IsEmpty());
+  send_heartbeats(2, 0);
+  EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
+}
+
 TEST_F(BoundedWaitsTest, IrreplaceableOutputIsUsedOnceAStuckCleanupEnds) {
   store_output("never");
   start_stuck_handshake({replica_});
@@ -128,6 +149,19 @@ TEST_F(BoundedWaitsTest, AttemptOfAWorkerWithAStuckCleanupMovesAfterItsLease) {
   EXPECT_THAT(assigned_attempts_[1], IsEmpty());
   advance_time(kLeaseUs / 2);
   EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
+}
+
+TEST_F(BoundedWaitsTest, CountersAreAwaitedUntilTheFirstHeartbeatAfterARestart) {
+  pb::ClientRequest request;
+  request.mutable_workers();
+  connect_worker(1);
+  advance_time(kSecond);
+  restart_scheduler();
+  EXPECT_TRUE(scheduler_->answer_query(request).workers(0).is_heartbeat_awaited());
+  connect_worker(1);
+  EXPECT_TRUE(scheduler_->answer_query(request).workers(0).is_heartbeat_awaited());
+  advance_time(kSecond);
+  EXPECT_FALSE(scheduler_->answer_query(request).workers(0).is_heartbeat_awaited());
 }
 
 TEST_F(BoundedWaitsTest, MissingInputAwaitsOnlyTheAbsentWorkersThatMayHaveIt) {
