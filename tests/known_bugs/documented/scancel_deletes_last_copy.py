@@ -7,27 +7,14 @@ import os
 import signal
 import subprocess
 
-from scenario import BINARY, IS_CONTROL, REPOSITORY, make_task, run_scenario, wait_until
+from scenario import IS_CONTROL, make_task, run_scenario, wait_until
+from slurm_mocks import SLURM_SCRIPT, create_slurm_environment
 
 
 def show_bug(cluster):
-    scratch, programs = cluster.directory / "scratch", cluster.directory / "bin"
-    scratch.mkdir()
-    programs.mkdir()
-    (programs / "handoff").symlink_to(BINARY)
-    for name, output in (("squeue", "UNLIMITED"), ("scontrol", "KillWait = 10 sec")):
-        (programs / name).write_text(f"#!/bin/sh\necho {output}\n")
-        (programs / name).chmod(0o755)
-    variables = {
-        "SLURMD_NODENAME": "node",
-        "SLURM_JOB_ID": "1",
-        "SLURM_CPUS_ON_NODE": "1",
-        "HANDOFF_SCRATCH": str(scratch),
-    }
-    environment = cluster.environment | variables | {"PATH": f"{programs}:{os.environ['PATH']}"}
+    environment = create_slurm_environment(cluster)
     cluster.start_scheduler()
-    command = ["bash", REPOSITORY / "packaging/slurm/handoff-worker.sbatch"]
-    allocation = subprocess.Popen(command, env=environment, start_new_session=True)
+    allocation = subprocess.Popen(["bash", SLURM_SCRIPT], env=environment, start_new_session=True)
     cluster.submit([make_task("measure", "printf %012345d 1 > out/x", rerun="never")])
     wait_until(lambda: cluster.get_status(1)["state"] == "collecting")
     if IS_CONTROL:
