@@ -116,26 +116,12 @@ std::string format_wrapper_script(std::string_view script) {
   return fmt::format("{} \"$@\"{}", script, last_line.find('#') == last_line.npos ? "" : kCommentCheck);
 }
 
-// Whether the last character of `script` is an unescaped ; or a single &, after which the command would run by itself.
-bool ends_with_terminator(std::string_view script) {
-  if (!script.ends_with(';') && !script.ends_with('&')) return false;
-  const std::string_view before = script.substr(0, script.size() - 1);
-  const size_t backslash_count = before.size() - (before.find_last_not_of('\\') + 1);
-  return backslash_count % 2 == 0 && !script.ends_with("&&");
-}
-
 // A string is shell text, to which the command is appended as arguments. "$0" is the name "wrapper".
 void parse_wrapper(const Value& value, std::string_view key, TaskKeys* keys) {
   std::string arguments;
   if (!value.IsString()) {
     for_each_string(value, key, [&](std::string_view text) { append_element(text, &arguments); });
   } else if (const std::string_view script = trim_text(parse_string(value, {key})); !script.empty()) {
-    if (ends_with_terminator(script)) {
-      reject_key({key},
-                 "\"wrapper\" ends with '{}', so the command would run outside it; remove that character, or end "
-                 "with && if the text only prepares the shell",
-                 script.back());
-    }
     arguments = kShellArguments;
     append_element(format_wrapper_script(script), &arguments);
     append_element(key, &arguments);
