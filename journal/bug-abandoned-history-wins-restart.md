@@ -1,14 +1,25 @@
 # The directory of a member that a recovery had abandoned won a restart of all three
 
 **Found by:** A model that read the fix for [reused generation numbers](bug-reused-generation-number.md). The test then showed it:
-after two more restarts, the abandoned history had the higher number, and replaced the journals of the other two members.
+after two more restarts, the abandoned history had the higher number, and replaced the journals of the other two members. After the
+first fix a tester, which is a model, still saw it in 3 of 24 sequences in which the abandoned history had had a single scheduler.
 
-**Cause:** Only journals with equal numbers were compared by their ids.
+**Cause:** Only journals with equal numbers were compared by their ids. After the first fix, the number still decided wherever the ids
+proved nothing: if only one other member had the new history, or the abandoned one had had over 16 generations or a single scheduler.
 
-**Fix:** With at most one damaged disk, every later generation descends from one that two members have. So a journal whose ancestors
-lack such a generation is not a candidate, whatever its number.
+**First fix:** With at most one damaged disk, every later generation descends from one that two members have. So a journal whose
+ancestors lack such a generation is not a candidate, whatever its number.
 
-**Test:** `test_two_recoveries_keep_both_histories` with `generation_count=3`.
+**Second fix:** The newest candidate needs proof against each other one: its ancestors cover that journal, or a second member has
+reserved its number or has a later generation of its history. Otherwise all three members log the conflict and wait. A single
+scheduler's journal keeps the ancestors in `journal/history`, which tells the generation that it ended from another with that number.
 
-**Cost:** None. The number still decides if only one other member has the new history, or if the abandoned one has had more than 16
-generations or a single scheduler since the two diverged. The replaced journals are then kept as `journal-replaced-*`.
+**Test:** `test_two_recoveries_keep_both_histories` with `generation_count=3`, `test_members_refuse_to_choose_between_two_histories`
+and `JournalComparisonTest`.
+
+**Rejected:** A higher limit than 16 ancestors enlarges every status, and only moves the bound. Letting two members win whenever the
+ancestry is unknown would choose two old backups over the current journal.
+
+**Cost:** Two outdated or empty disks beside the current one may need the operator, where the number used to choose correctly. The order
+still decides between two single schedulers' journals, and against a journal that 0.4.0 wrote. The replaced one is then kept as
+`journal-replaced-*`.

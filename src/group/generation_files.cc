@@ -31,7 +31,7 @@ absl::StatusOr<uint64_t> load_generation_number(const fs::path& path) {
   return make_corruption_error(path, sizeof(FileHeader), "the payload is not a number");
 }
 
-// Returns the version of a journal whose generation is `number`.
+// Returns the version of a journal whose generation is `number`. It is 0 for the journal of a single scheduler.
 absl::StatusOr<pb::JournalVersion> load_history(const fs::path& path, uint64_t number) {
   pb::JournalVersion version;
   const absl::StatusOr<std::string> bytes = read_checksummed_file(path, kHistoryMagic);
@@ -40,6 +40,13 @@ absl::StatusOr<pb::JournalVersion> load_history(const fs::path& path, uint64_t n
     if (!version.ParseFromString(*bytes)) {
       return make_corruption_error(path, sizeof(FileHeader), "the payload is not a JournalVersion");
     }
+  }
+  if (number == 0) {
+    pb::JournalVersion single;
+    single.mutable_ancestors()->Swap(version.mutable_ancestors());
+    version.clear_position();  // The position at which the single scheduler began is unknown.
+    if (version.generation() != 0) *single.add_ancestors() = version;
+    return single;
   }
   // After a crash in store_journal_generation, the history is one generation ahead of `number`.
   if (version.generation() != number && !version.ancestors().empty()) {
@@ -79,9 +86,9 @@ bool is_same_generation(const pb::JournalVersion& version, const pb::JournalVers
 }
 
 absl::StatusOr<pb::JournalVersion> load_journal_generations(const fs::path& journal_directory) {
-  pb::JournalVersion version;
   HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(journal_directory / kGenerationFileName));
-  if (number != 0) return load_history(journal_directory / kHistoryFileName, number);
+  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion version, load_history(journal_directory / kHistoryFileName, number));
+  if (number != 0) return version;
   HANDOFF_ASSIGN_OR_RETURN(const uint64_t ended_number,
                            load_generation_number(journal_directory / kEndedGenerationFileName));
   version.set_ended_generation(ended_number);

@@ -63,7 +63,7 @@ pb::JournalVersion make_generation_version(const JoinGeneration& command) {
   version.set_generation_id(command.id);
   auto& ancestors = *version.mutable_ancestors() = command.base.ancestors();
   (*ancestors.Add() = command.base).clear_ancestors();
-  if (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
+  while (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
   return version;
 }
 

@@ -97,7 +97,6 @@ class Member {
   };
 
   // member_generations.cc
-  static uint64_t get_reserved_number(const pb::MemberStatus& status);
   absl::Status check_etcd_release() const;
   void seek_generation();
   // All three members have exchanged statuses since the other two began to wait for a generation.
@@ -148,6 +147,7 @@ class Member {
   size_t worker_count_ = 0;
   std::array<Peer, kGroupSize> peers_;
   TimeUs next_notice_us_ = 0;
+  TimeUs next_conflict_notice_us_ = 0;
   std::optional<Membership> membership_;
   std::optional<LeaderLog> log_;  // From the attempt to start a term until its end.
   uint64_t log_count_ = 0;        // Identifies log_ in callbacks.

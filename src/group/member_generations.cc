@@ -3,6 +3,7 @@
 
 #include "base/log.h"
 #include "group/generation_files.h"
+#include "group/journal_comparison.h"
 #include "group/member.h"
 
 namespace handoff {
@@ -18,53 +19,6 @@ constexpr TimeUs kRestartIntervalUs = kSecond;
 constexpr TimeUs kElectionTimeoutUs = 10 * kSecond;  // No other member leads.
 constexpr TimeUs kCatchUpTimeoutUs = 30 * kSecond;
 
-uint64_t get_last_generation(const pb::JournalVersion& version) {
-  return std::max(version.generation(), version.ended_generation());
-}
-
-// Orders journals. All empty ones are equal.
-std::tuple<uint64_t, bool, uint64_t> get_sort_key(const pb::JournalVersion& version) {
-  if (version.position() == 0) return {};
-  return {get_last_generation(version), version.ended_generation() != 0, version.position()};
-}
-
-// A journal without any generation is that of a single scheduler that has not recorded whether a group preceded it.
-bool is_newer(const pb::JournalVersion& version, const pb::JournalVersion& other) {
-  if (version.position() != 0 && other.position() != 0 && version.is_outdated() != other.is_outdated()) {
-    return other.is_outdated();
-  }
-  if (get_last_generation(version) == 0 || get_last_generation(other) == 0) {
-    return version.position() > other.position();
-  }
-  return get_sort_key(version) > get_sort_key(other);
-}
-
-// Whether `version` is known to be in the generation of `earlier`, or to descend from it.
-bool continues_generation(const pb::JournalVersion& version, const pb::JournalVersion& earlier) {
-  return is_same_generation(version, earlier) ||
-         std::ranges::any_of(version.ancestors(), std::bind_front(is_same_generation, std::cref(earlier)));
-}
-
-// Whether `version` is known to belong to another history than the generation of `other`.
-bool bypasses_generation(const pb::JournalVersion& version, const pb::JournalVersion& other) {
-  if (version.generation() == 0 || other.generation() == 0 || continues_generation(version, other)) return false;
-  if (version.generation() == other.generation()) return version.generation_id() != 0;
-  // A generation without records is no base, and one without an id has no entry among the ancestors.
-  if (other.position() == 0 || other.generation_id() == 0) return false;
-  if (version.ancestors().empty()) return true;
-  // The ancestors end at their limit, and at the journal of a single scheduler.
-  const pb::JournalVersion& oldest = version.ancestors(0);
-  return oldest.ended_generation() < other.generation() &&
-         (version.ancestors_size() < kMaxAncestorCount || oldest.generation() <= other.generation());
-}
-
-// Every later generation continues one that two members have, unless a recovery has started from a single directory.
-// The numbers of two such histories do not show their order, so the history that two members have outranks the other.
-bool is_outvoted(const pb::JournalVersion& version, const pb::JournalVersion& second, const pb::JournalVersion& third) {
-  return (continues_generation(third, second) && bypasses_generation(version, second)) ||
-         (continues_generation(second, third) && bypasses_generation(version, third));
-}
-
 bool is_waiting(const pb::MemberStatus* status) {
   return status != nullptr && status->incarnation() != 0 && !status->has_generation();
 }
@@ -78,11 +32,6 @@ bool has_incarnation(const google::protobuf::RepeatedField<uint64_t>& incarnatio
 }
 
 }  // namespace
-
-// A state directory of 0.3.0 has only the journal's number.
-uint64_t Member::get_reserved_number(const pb::MemberStatus& status) {
-  return std::max(status.reserved_generation(), get_last_generation(status.journal()));
-}
 
 void Member::handle_peer_status(size_t index, const pb::MemberStatus& status) {
   Peer& peer = peers_[index] = {status};
@@ -151,7 +100,7 @@ void Member::seek_generation() {
                kGroupSize, reachable_count, copy_.version.position());
     }
   }
-  if (index_ == kFoundingMemberIndex && are_peers_waiting()) found_generation();
+  if (are_peers_waiting()) found_generation();
 }
 
 bool Member::are_peers_waiting() const {
@@ -167,25 +116,26 @@ bool Member::are_peers_waiting() const {
   return true;
 }
 
-// Every acknowledged record is in two journals, so the newest of three has it even if one disk is old.
+// Every acknowledged record is in two journals, so the newest of three has it even if one disk is old. Every member
+// compares the journals, so that each logs a conflict.
 void Member::found_generation() {
-  const pb::MemberStatus own_status = get_status();
+  std::array<pb::MemberStatus, kGroupSize> statuses;
   pb::Generation generation;
   uint64_t cluster_id = 0;
-  const auto get_member_status = [&](size_t index) {
-    return index % kGroupSize == index_ ? &own_status : &peers_[index % kGroupSize].status;
-  };
   for (size_t index = 0; index < kGroupSize; ++index) {
-    const pb::MemberStatus* status = get_member_status(index);
-    if (are_of_different_clusters(cluster_id, status->cluster_id())) return;
-    cluster_id |= status->cluster_id();
-    generation.add_founders(status->incarnation());
-    generation.set_number(std::max(generation.number(), get_reserved_number(*status) + 1));
-    if (is_outvoted(status->journal(), get_member_status(index + 1)->journal(),
-                    get_member_status(index + 2)->journal()))
-      continue;
-    if (is_newer(status->journal(), generation.base())) *generation.mutable_base() = status->journal();
+    const pb::MemberStatus& status = statuses[index] = index == index_ ? get_status() : peers_[index].status;
+    if (are_of_different_clusters(cluster_id, status.cluster_id())) return;
+    cluster_id |= status.cluster_id();
+    generation.add_founders(status.incarnation());
+    generation.set_number(std::max(generation.number(), get_reserved_number(status) + 1));
   }
+  const absl::StatusOr<pb::JournalVersion> base = choose_base(statuses);
+  if (!base.ok() && host_.get_time() >= next_conflict_notice_us_) {
+    next_conflict_notice_us_ = host_.get_time() + kNoticeIntervalUs;
+    log_warning("{}", get_message(base.status()));
+  }
+  if (!base.ok() || index_ != kFoundingMemberIndex) return;
+  *generation.mutable_base() = *base;
   generation.set_id(host_.generate_id());
   join_generation(generation, true);
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "group/journal_comparison.h"
 #include "group/member.h"
 
 namespace handoff {

@@ -90,6 +90,38 @@ def test_two_recoveries_keep_both_histories(group, restarts_all, abandoned_count
     assert list_kept_job_names(group) == ["early"] + ["abandoned"] * abandoned_count
 
 
+def test_members_refuse_to_choose_between_two_histories(group):
+    cluster = group.cluster
+    survivor, lost = stop_group_with_lagging_member(group)
+    lost_directory = group.save_directory(lost)
+    for index in set(MEMBERS) - {survivor}:
+        group.replace_directory(index, None)
+    start_group(group)
+    wait_for_equal_journals(group)
+    group.kill_members()
+    start_single_scheduler(group, survivor)
+    submit_job(cluster, "abandoned")
+    group.kill_members(survivor)
+    abandoned_directory = group.save_directory(survivor)
+    for index in MEMBERS:
+        group.replace_directory(index, lost_directory if index == lost else None)
+    start_group(group)
+    submit_job(cluster, "final")
+    wait_for_equal_journals(group)
+    group.kill_members()
+
+    group.replace_directory(survivor, abandoned_directory)
+    group.start_members()
+    wait_until(lambda: all("may have different histories" in cluster.read_log(f"member-{index}") for index in MEMBERS))
+    assert group.get_states() == ["catching-up"] * 3
+    group.kill_members(survivor)
+    group.replace_directory(survivor, None)
+    group.start_members(survivor)
+    group.wait_for_all_members()
+    assert list_job_names(cluster) == ["early"] + ["late"] * 5 + ["final"]
+    assert list_replaced_journals(group) == []
+
+
 def test_journals_of_two_single_schedulers_are_both_kept(group):
     group.wait_for_all_members()
     submit_job(group.cluster, "early")

@@ -1,0 +1,132 @@
+#include "group/journal_comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "group/generation_files.h"
+
+namespace handoff {
+namespace {
+
+uint64_t get_last_generation(const pb::JournalVersion& version) {
+  return std::max(version.generation(), version.ended_generation());
+}
+
+// Orders journals. All empty ones are equal.
+std::tuple<uint64_t, bool, uint64_t> get_sort_key(const pb::JournalVersion& version) {
+  if (version.position() == 0) return {};
+  return {get_last_generation(version), version.ended_generation() != 0, version.position()};
+}
+
+// A journal without any generation is that of a single scheduler that has not recorded whether a group preceded it.
+bool is_newer(const pb::JournalVersion& version, const pb::JournalVersion& other) {
+  if (version.position() != 0 && other.position() != 0 && version.is_outdated() != other.is_outdated()) {
+    return other.is_outdated();
+  }
+  if (get_last_generation(version) == 0 || get_last_generation(other) == 0) {
+    return version.position() > other.position();
+  }
+  return get_sort_key(version) > get_sort_key(other);
+}
+
+// Whether `version` is known to be in the generation of `earlier`, or to descend from it.
+bool continues_generation(const pb::JournalVersion& version, const pb::JournalVersion& earlier) {
+  return is_same_generation(version, earlier) ||
+         std::ranges::any_of(version.ancestors(), std::bind_front(is_same_generation, std::cref(earlier)));
+}
+
+// Whether `version` is known to belong to another history than the generation of `other`.
+bool bypasses_generation(const pb::JournalVersion& version, const pb::JournalVersion& other) {
+  if (version.generation() == 0 || other.generation() == 0 || continues_generation(version, other)) return false;
+  if (version.generation() == other.generation()) return version.generation_id() != 0;
+  // A generation without records is no base, and one without an id has no entry among the ancestors.
+  if (other.position() == 0 || other.generation_id() == 0) return false;
+  if (version.ancestors().empty()) return true;
+  const auto has_ended_it = [&](const pb::JournalVersion& ancestor) {
+    return ancestor.ended_generation() >= other.generation();
+  };
+  return std::ranges::none_of(version.ancestors(), has_ended_it) &&
+         (version.ancestors_size() < kMaxAncestorCount || version.ancestors(0).generation() <= other.generation());
+}
+
+// Every later generation continues one that two members have, unless a recovery has started from a single directory.
+// The numbers of two such histories do not show their order, so the history that two members have outranks the other.
+bool is_outvoted(const pb::JournalVersion& version, const pb::JournalVersion& second, const pb::JournalVersion& third) {
+  return (continues_generation(third, second) && bypasses_generation(version, second)) ||
+         (continues_generation(second, third) && bypasses_generation(version, third));
+}
+
+// Whether `newest` is known to have the records of `other`, or to come from a single scheduler that has ended its
+// generation. Journals without ids have only their order.
+bool supersedes_journal(const pb::JournalVersion& newest, const pb::JournalVersion& other) {
+  if (other.position() == 0 || other.is_outdated() || get_last_generation(other) == 0) return true;
+  if (other.generation() == 0) {
+    return newest.generation() == 0 || std::ranges::any_of(newest.ancestors(), [&](const pb::JournalVersion& ancestor) {
+             return ancestor.ended_generation() >= other.ended_generation();
+           });
+  }
+  if (other.generation_id() == 0 || is_same_generation(newest, other)) return true;
+  // A single scheduler ends the generation of its journal, and later ones that the member had joined but not fetched.
+  bool can_end_other = newest.ancestors_size() < kMaxAncestorCount;
+  for (const pb::JournalVersion& ancestor : newest.ancestors()) {
+    if (is_same_generation(ancestor, other) && ancestor.position() >= other.position()) return true;
+    if (can_end_other && ancestor.ended_generation() >= other.generation()) return true;
+    if (ancestor.generation() != 0)
+      can_end_other = ancestor.generation() < other.generation() || is_same_generation(ancestor, other);
+  }
+  return can_end_other && newest.generation() == 0;
+}
+
+// Whether a second member shows that the history of `newest` went on after the last generation of `other`.
+bool is_confirmed(const pb::JournalVersion& newest, const pb::MemberStatus& other, const pb::MemberStatus& third) {
+  const uint64_t other_number = get_last_generation(other.journal());
+  if (other_number >= get_last_generation(newest)) return false;
+  return std::max(get_reserved_number(other), get_reserved_number(third)) >= get_last_generation(newest) ||
+         (third.journal().generation() > other_number && continues_generation(newest, third.journal()));
+}
+
+std::string describe_journal(size_t index, const pb::JournalVersion& version) {
+  return fmt::format("member {} ({}generation={}, journal_position={})", index + 1,
+                     version.ended_generation() != 0 ? "ended_" : "", get_last_generation(version), version.position());
+}
+
+}  // namespace
+
+// A state directory of 0.3.0 has only the journal's number.
+uint64_t get_reserved_number(const pb::MemberStatus& status) {
+  return std::max(status.reserved_generation(), get_last_generation(status.journal()));
+}
+
+absl::StatusOr<pb::JournalVersion> choose_base(const std::array<pb::MemberStatus, kGroupSize>& statuses) {
+  const auto get_journal = [&](size_t index) -> const pb::JournalVersion& {
+    return statuses[index % kGroupSize].journal();
+  };
+  const auto is_candidate = [&](size_t index) {
+    return !is_outvoted(get_journal(index), get_journal(index + 1), get_journal(index + 2));
+  };
+  pb::JournalVersion base;
+  size_t base_index = 0;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    if (!is_candidate(index) || !is_newer(get_journal(index), base)) continue;
+    base = get_journal(index);
+    base_index = index;
+  }
+  for (size_t offset = 1; offset < kGroupSize; ++offset) {
+    const size_t index = (base_index + offset) % kGroupSize;
+    const size_t third_index = (index + offset) % kGroupSize;
+    if (!is_candidate(index) || supersedes_journal(base, get_journal(index)) ||
+        is_confirmed(base, statuses[index], statuses[third_index]))
+      continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "the journals of {} and {} may have different histories, and {} does not show which is current. The group "
+        "waits and changes no journal. Keep the --state-directory of the member that has served last, and restart the "
+        "other two with empty ones; see docs/failover.md",
+        describe_journal(base_index, base), describe_journal(index, get_journal(index)),
+        describe_journal(third_index, get_journal(third_index))));
+  }
+  return base;
+}
+
+}  // namespace handoff

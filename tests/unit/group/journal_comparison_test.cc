@@ -1,0 +1,110 @@
+#include "group/journal_comparison.h"
+
+#include <gtest/gtest.h>
+
+#include "group/generation_files.h"
+
+namespace handoff {
+namespace {
+
+// Returns `journal` after `count` further generations of 10 records. `history` sets their ids apart.
+pb::JournalVersion add_generations(pb::JournalVersion journal, int count, uint64_t history = 1) {
+  for (; count > 0; --count) {
+    pb::JournalVersion next;
+    next.set_generation(std::max(journal.generation(), journal.ended_generation()) + 1);
+    next.set_generation_id(1000 * history + next.generation());
+    next.set_position(journal.position() + 10);
+    next.mutable_ancestors()->Swap(journal.mutable_ancestors());
+    *next.add_ancestors() = journal;
+    while (next.ancestors_size() > kMaxAncestorCount) next.mutable_ancestors()->DeleteSubrange(0, 1);
+    journal = next;
+  }
+  return journal;
+}
+
+// Returns `journal` after a single scheduler has added 10 records.
+pb::JournalVersion end_group(pb::JournalVersion journal, uint64_t reserved_number) {
+  pb::JournalVersion single;
+  single.set_ended_generation(reserved_number);
+  single.set_generation_id(99);
+  single.set_position(journal.position() + 10);
+  single.mutable_ancestors()->Swap(journal.mutable_ancestors());
+  journal.clear_position();
+  *single.add_ancestors() = journal;
+  return single;
+}
+
+// Checks every order of the members. `expected` is null for a refusal. `reserved_number` is that of the last journal.
+void expect_base(const std::array<pb::JournalVersion, kGroupSize>& journals, const pb::JournalVersion* expected,
+                 uint64_t reserved_number = 0) {
+  std::array<size_t, kGroupSize> order = {0, 1, 2};
+  do {
+    std::array<pb::MemberStatus, kGroupSize> statuses;
+    for (size_t index = 0; index < kGroupSize; ++index) *statuses[order[index]].mutable_journal() = journals[index];
+    statuses[order.back()].set_reserved_generation(reserved_number);
+    const absl::StatusOr<pb::JournalVersion> base = choose_base(statuses);
+    EXPECT_EQ(base.ok() ? base->ShortDebugString() : "refused", expected ? expected->ShortDebugString() : "refused");
+  } while (std::ranges::next_permutation(order).found);
+}
+
+class JournalComparisonTest : public testing::Test {
+ protected:
+  const pb::JournalVersion empty_;
+  const pb::JournalVersion common_ = add_generations({}, 1);
+  const pb::JournalVersion current_ = add_generations(common_, 1);
+};
+
+TEST_F(JournalComparisonTest, RefusesAHistoryThatIsTooLongToCompare) {
+  expect_base({add_generations(common_, kMaxAncestorCount + 2, 2), current_, current_}, nullptr);
+}
+
+TEST_F(JournalComparisonTest, RefusesAnotherHistoryThatHadASingleScheduler) {
+  const pb::JournalVersion single = end_group(add_generations(common_, 1, 2), 2);
+  expect_base({single, current_, current_}, nullptr);
+  expect_base({add_generations(single, 1, 2), current_, current_}, nullptr);
+}
+
+TEST_F(JournalComparisonTest, RefusesTwoHistoriesWithOneMemberEach) {
+  for (const int count : {1, 3}) {
+    expect_base({add_generations(common_, count, 2), current_, empty_}, nullptr);
+    expect_base({add_generations(common_, count, 2), current_, common_}, nullptr);
+  }
+}
+
+TEST_F(JournalComparisonTest, RecoveryFromALaggingSurvivorNeedsASecondMember) {
+  pb::JournalVersion lost = common_;
+  lost.set_position(common_.position() + 5);
+  expect_base({current_, lost, lost}, nullptr);
+  expect_base({current_, lost, current_}, &current_);
+}
+
+TEST_F(JournalComparisonTest, TwoMembersOutvoteAnotherHistory) {
+  expect_base({add_generations(common_, 3, 2), current_, current_}, &current_);
+}
+
+TEST_F(JournalComparisonTest, OneOldOrEmptyDiskIsNeverRefused) {
+  for (const int count : {0, 1, kMaxAncestorCount + 2}) {
+    const pb::JournalVersion previous = add_generations(common_, count);
+    const pb::JournalVersion newest = add_generations(previous, 1);
+    for (const pb::JournalVersion& old : {empty_, common_, previous}) {
+      expect_base({newest, old, newest}, &newest);
+      expect_base({newest, old, previous}, &newest);
+      expect_base({newest, old, empty_}, &newest, /*reserved_number=*/newest.generation());
+    }
+    expect_base({newest, empty_, empty_}, &newest);
+  }
+}
+
+TEST_F(JournalComparisonTest, SingleSchedulerSupersedesTheGroupThatItEnded) {
+  for (const pb::JournalVersion& chosen : {common_, current_}) {
+    const pb::JournalVersion single = end_group(chosen, current_.generation());
+    const pb::JournalVersion regrouped = add_generations(single, 1);
+    expect_base({single, current_, current_}, &single);
+    expect_base({single, common_, empty_}, &single);
+    expect_base({regrouped, current_, current_}, &regrouped);
+    expect_base({regrouped, single, empty_}, &regrouped);
+  }
+}
+
+}  // namespace
+}  // namespace handoff
