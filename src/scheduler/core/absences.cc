@@ -33,6 +33,8 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained) 
     if (!is_unreported) record.set_first_unknown_job(get_next_job_id(state));
   });
   state.absences.erase(worker.index);
+  if (!is_absent && !is_drained && !worker.record.is_draining())
+    state.lost_disk_timeouts_us[worker.index] = get_absence_timeout(state.options);
   // The replicas of an unreachable worker are not listed.
   if (is_absent)
     state.absences[worker.index] = {get_absence_timeout(state.options),
@@ -82,6 +84,11 @@ void restore_absences(State& state) {
 
 void expire_absences(State& state) {
   const TimeUs elapsed_us = state.was_paused() || state.live_workers.empty() ? 0 : state.now - state.last_tick_at;
+  for (TimeUs& timeout_us : state.lost_disk_timeouts_us | std::views::values) timeout_us -= elapsed_us;
+  absl::erase_if(state.lost_disk_timeouts_us, [&](const auto& entry) {
+    const WorkerEntry& worker = state.get_worker(entry.first);
+    return entry.second <= 0 || worker.is_live() || worker.record.is_replaced();
+  });
   for (auto entry = state.absences.begin(); entry != state.absences.end();) {
     const WorkerEntry& worker = state.get_worker(entry->first);
     entry->second.remaining_us -= elapsed_us;
@@ -140,6 +147,15 @@ bool has_larger_absent_disk(const State& state) {
     const WorkerEntry& worker = state.get_worker(entry.first);
     return !worker.is_live() && std::cmp_greater(worker.configured_capacity_bytes, state.admission.largest_limit_bytes);
   });
+}
+
+uint64_t get_largest_lost_disk_bytes(const State& state) {
+  uint64_t bytes = 0;
+  for (const WorkerIndex index : state.lost_disk_timeouts_us | std::views::keys) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (!worker.is_live()) bytes = std::max(bytes, worker.configured_capacity_bytes);
+  }
+  return bytes;
 }
 
 }  // namespace handoff

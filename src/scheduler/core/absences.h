@@ -33,5 +33,8 @@ bool may_have_absent_replica(const State& state, const Job& job, ObjectIndex obj
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job);
 // Whether an absent worker has a higher --disk-limit than every worker that keeps replicas.
 bool has_larger_absent_disk(const State& state);
+// Returns the highest --disk-limit of the workers that have crashed or been cut off within the absence timeout, or 0.
+// They are not absent, but nothing fails for the lack of a disk of that size.
+uint64_t get_largest_lost_disk_bytes(const State& state);
 
 }  // namespace handoff

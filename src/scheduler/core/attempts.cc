@@ -53,7 +53,8 @@ void raise_min_disk_bytes(State& state, Job& job, TaskIndex task, uint64_t bytes
 
 bool exceeds_every_disk(const State& state, const Job& job, TaskIndex task) {
   const uint64_t bytes = count_input_bytes(job, task) + job.get_row(task).min_disk_bytes;
-  return !has_absent_worker(state) && std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
+  if (has_absent_worker(state) || bytes <= get_largest_lost_disk_bytes(state)) return false;
+  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     return worker.session != SessionState::kAwaited && bytes > worker.configured_capacity_bytes;
   });

@@ -62,6 +62,7 @@ StallRules get_stall_rules(const State& state) {
   const TimeUs timeout_us = get_absence_timeout(state.options);
   const TimeUs waited_us = state.absence_wait_started_at == 0 ? 0 : state.now - state.absence_wait_started_at;
   rules.may_fail = !has_absent_worker(state) || (waited_us > 2 * timeout_us && !has_larger_absent_disk(state));
+  rules.may_fail &= std::cmp_less_equal(get_largest_lost_disk_bytes(state), state.admission.largest_limit_bytes);
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
     if (has_stuck_cleanup(worker)) {
@@ -304,6 +305,8 @@ bool advance_search(State& state, const StallRules& rules) {
     list_candidates(state, rules);
     if (advance_candidates(state, rules)) return true;
   }
+  // A copy on a draining worker counts only while its drain is paused.
+  if (stall.is_last_resort && rules.timeout_us && unblock_saving_tasks(state)) return true;
   stall.is_last_resort = false;
   return false;
 }
