@@ -50,13 +50,14 @@ def test_only_protects_a_result_after_a_variable_has_changed(results, tmp_path, 
 def test_rejected_rerun_leaves_intact_results_current(cluster, results):
     job_text = SPLIT_JOB.replace('split = { outputs = "o",', 'split = { outputs = ["o", "p"], results = "o",')
     job_text = job_text.replace("> out/o", "| tee out/p > out/o")
-    job_text += 'tasks.audit = { inputs = "split/p", outputs = "o", results = "o", command = "touch out/o" }'
-    command = ["run", cluster.write_job(job_text), "--results", results]
+    audit_text = 'tasks.audit = { inputs = "split/p", outputs = "o", results = "o", command = "touch out/o" }'
+    command = ["run", cluster.write_job(job_text + audit_text), "--results", results]
     cluster.run(*command, "--only=split", "--only=train")
     delivered = read_tree(results)
     assert "its outputs differ" in cluster.run(*command, "--only=audit", exit_code=1).stderr
     cluster.run(*command, "--only=test", "--resume")
     cluster.run(*command, "--only=split", "--only=train", "--only=test", "--resume")
+    cluster.run("run", cluster.write_job(job_text), "--results", results, "--resume")
     assert read_tree(results) == delivered | {"test/o": delivered["split/o"]}
 
 
