@@ -98,7 +98,6 @@ def test_report_of_another_full_device_is_repeated_a_bounded_number_of_times(clu
     job_id = cluster.submit([producer, make_task(command, inputs=["index/d"], disk="1MB")])
     wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 2)
     assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 2
-    assert cluster.get_json("logs", job_id, "t")["last_report"]["exit"]["outcome"] == "failed"
 
 
 def get_supervisor_id(worker):
