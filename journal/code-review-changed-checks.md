@@ -120,3 +120,34 @@ container keeps its exemption: LeakSanitizer needs `/proc` to list the process u
 | `UnrelatedAbsenceTest` | The comparison with `first_unknown_job` | Fails |
 | `test_process_of_another_user_fails_its_task_without_a_retry` | The timeout of 5 s | Both cases fail |
 | `test_undeletable_sandbox_is_moved_and_deleted_later` | The move | Both cases fail |
+
+## Third review
+
+A model that wrote none of the changes read those after `9c0c5b9`. It ran process tests, but did not build or run the simulator.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `335e793` | `test_swarm_outlives_a_member` needs one of up to eight broadcasts in which every member serves | Weaker, and not restored. The old wait was wrong, as a member that joins late owns no range. The fault and its assertions are equal, and a chain or a tree still fails. But a swarm that mostly leaves a member out now passes, and the failure that prompted the change was not examined |
+| `74f33f5` | The swarm's idle timeout is 15 s | Equal: the unit test still checks both sides of it. It is now the only test of that bug |
+| `39439b8` | Two tests restart the scheduler with a lease of 24 s | Equal: each delay keeps its share of the lease. The outage no longer exceeds the loss timeout, but `test_absent_worker_gets_the_whole_loss_timeout_...` checks that it does not count |
+| `5fd46dc` | `check_drains`, `check_kept_replicas` | Stricter. A takeover now inherits `may_mirror`, which only the second check reads, and which follows the adopted outputs |
+| `5fd46dc` | `check_rerun` accepts a rerun whose holders have served no peer since they were unreachable | Weaker, and not narrowed. The old check contradicted a rule that was documented before. The excuse is wider than that rule: any earlier rerun of a producer counts, and after a successful download one failure renews it until the next Welcome |
+| `5fd46dc` | A requested drain and its signal count as two | Weaker by one drained session of a process that has really received both. The old count was wrong |
+| `5fd46dc`, `5047c7a` | The simulated client reports no superseded push, and the store judges no unknown id | Equal: no check changed. `ReplicaStore::is_corrupt` does the same |
+| `545f150` | Two attempts instead of 11 after another full device | A tighter bound. The deleted duplicate had also checked the last outcome |
+| `a8e6ff1` | `test_rejected_rerun_leaves_intact_results_current` lost its resume without `--only` | Weaker. Restored, and it passes |
+| `06802fd` | The test of a removed warning checks that the other result stays current. Another job file replaces a kept result | Equal |
+| `737eb4e` | The harmless `grep` filter runs no other program | Follows a narrower exemption in the product |
+| `8737f70`, `994c1e8`, `add691a`, `98c10a9`, `ddf0ac3` | The member's probe, blocked directories, the job file's digest, the proxy's outage, the order of CI | Setup only |
+| `8d05bb1` | `case x in x)` became `*)` | The old case expected the bug |
+| `675576e`, `737eb4e`, `cc1c517`, `9953fdb` | Four scripts of known bugs | Narrowed to what is still open |
+
+These promises are weaker:
+
+- The peak of a job includes the `rerun = "never"` outputs that a rollback would read. A job that used to finish by evicting them can wait for space.
+- A client whose transfers fail for 30 leases exits with an error, and a failed upload stops the job. Both used to wait for the port.
+- A job gives up second copies of input files to move an unreachable result, and during a long exclusion of a worker.
+- After a failover, a submit no longer waits for the workers' evidence of an outdated journal.
+
+The new process tests were read for races, and none needed a change. Those with short leases, restarts or background processes passed
+4 to 10 times each on a loaded machine, many with five to ten copies on two cores. `test_closed_ports.py`, whose lease is 300 ms, did so with both sanitizers.
