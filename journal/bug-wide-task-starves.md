@@ -17,10 +17,19 @@ turns for ever, and a running attempt ended its job's claim to further GPUs. A f
 only if it fitted the spare slots, so `cpus = 2` starved behind two jobs with `cpus = 3`, and any task behind one job that takes a whole
 worker. Now a job that runs nothing is passed over whether it fits or not, and also whenever a wide task of another width starts.
 Jobs with equally wide tasks that leave nothing spare still run in the order of their ids, as jobs with one CPU do.
+A fifth tester (a model) showed that a turn then covered one task: 16 tasks with `cpus = 1` ran one at a time between tasks with
+`cpus = 8`, in 34 s instead of 8 s. Now a turn covers all tasks of its kind that can start on that worker at the same instant.
+That alone left 33 s in the simulator, for two reasons. A task's kind changes with its first size sample, so the assignment did not end
+the reservation; reservations now ignore that part of the kind. And attempts that were queued ahead used up turns (9.4 s), so a reserved
+narrow task, and one that takes most of a worker beside another job's narrow ones, wait for free slots. That costs a round trip per turn.
+
+**What remains.** A job whose tasks take a whole worker starves a narrower task whose job runs another task elsewhere, because only
+jobs that run nothing are passed over (`wide_job_starves_job_with_running_task`). Passing over every job was rejected on paper: each
+wide task's start would give a turn to jobs that already have more CPUs, and each turn ends with idle slots. It was not tried.
 
 **Cost.** Units idle while they are collected, on every worker that could run the task.
 
 **Test.** `FairnessTest.WideTaskDoesNotStarveBehindOlderJobOnOnlyWorker`, `TaskWithSeveralGpusDoesNotStarve`,
 `WideTaskDoesNotStarveWhileItsJobRunsAnotherTask`, `SpareGpuRunsTaskOfLowerPriority`,
-`HigherPriorityCollectsGpusBesideItsOwnAttempt`, `AlternatingWideJobsDoNotStarveSmallJob` and
-`WideJobsDoNotStarveTaskThatExceedsSpareUnits`.
+`HigherPriorityCollectsGpusBesideItsOwnAttempt`, `AlternatingWideJobsDoNotStarveSmallJob`,
+`NarrowJobFillsTheWorkerBetweenWideTasks` and `WideJobsDoNotStarveTaskThatExceedsSpareUnits`.

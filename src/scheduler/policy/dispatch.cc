@@ -16,13 +16,15 @@ struct Candidate {
   JobState* job = nullptr;
   TaskIndex task = 0;
   WorkerQueue* queue = nullptr;  // Null: the task is shared.
+
+  bool is_reserved() const { return std::get<1>(job_order) != kNoReservation; }
 };
 using Candidates = absl::InlinedVector<Candidate, 8>;
 
 Candidate make_candidate(JobState& job, Priority priority, WorkerQueue* queue) {
   const TaskIndex task = job.model.get_task(priority);
   JobOrder order = job.get_order();
-  if (job.tasks[task].kind != job.reserved_kind) std::get<1>(order) = kNoReservation;
+  if (job.tasks[task].get_slot_kind() != job.reserved_kind) std::get<1>(order) = kNoReservation;
   return {order, job.job.graph->get_settings(task).resources.empty(), priority, &job, task, queue};
 }
 
@@ -153,6 +155,8 @@ class Dispatcher {
     // Set once a task that needs several slots waits for them: only tasks of its job that end by then may overtake it.
     std::optional<double> max_run_seconds;
     const Candidates candidates = list_candidates(state_, worker_.index, !is_ahead || !state_.has_starving_worker());
+    const bool is_turn_open =
+        std::ranges::any_of(candidates, [&](const Candidate& head) { return continues_turn(head); });
     for (const Candidate& candidate : candidates) {
       JobState& job = *candidate.job;
       const TaskIndex task = candidate.task;
@@ -166,18 +170,20 @@ class Dispatcher {
         if (candidate.queue != nullptr) return move_task(state_, job, task, kNone), true;
         continue;
       }
-      if (!claim_units(candidate, demand)) {
+      const bool has_turn = is_turn_open && continues_turn(candidate);
+      if (!has_turn && !claim_units(candidate, demand)) {
         is_blocked_ |= candidate.queue != nullptr;
         continue;
       }
       const uint32_t slot_count = worker_.count_slots(demand);
-      if (max_run_seconds && job.model.get_run_seconds(task) > *max_run_seconds) {
+      if (!has_turn && max_run_seconds && job.model.get_run_seconds(task) > *max_run_seconds) {
         if (max_run_seconds == 0 && (worker_.used_slots + slot_count <= worker_.cpus || job.job.assigned_cpus == 0))
           pass_over_task(candidate);
         continue;
       }
       // Until a class has shown its sizes, its reservations are large guesses and its homes may change.
-      const bool may_queue = job.model.has_sample(task) && !demand.is_exclusive;
+      const bool may_queue = job.model.has_sample(task) && !demand.is_exclusive && !is_turn_open &&
+                             !must_await_free_slots(candidate, slot_count, candidates);
       if (worker_.used_slots + slot_count > (may_queue ? max_slots : worker_.cpus)) {
         if (is_ahead) return false;
         if (max_run_seconds) continue;
@@ -197,7 +203,9 @@ class Dispatcher {
         if (claim_task(job, wide->task)) return true;
       }
       if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task)) {
-        if (job.tasks[task].stage == Stage::kAssigned) pass_over_idle_jobs(candidate, demand, candidates);
+        if (job.tasks[task].stage != Stage::kAssigned) return true;
+        if (candidate.is_reserved()) entry_.last_turn = make_turn(candidate);
+        pass_over_idle_jobs(candidate, demand, candidates);
         return true;
       }
       // Space that its own tasks and transfers will free is worth waiting for.
@@ -208,6 +216,28 @@ class Dispatcher {
   }
 
  private:
+  std::tuple<TimeUs, JobId, DemandKind> make_turn(const Candidate& candidate) const {
+    return {state_.core.get_time(), candidate.job->job.get_id(), candidate.job->tasks[candidate.task].get_slot_kind()};
+  }
+
+  // A reservation covers all tasks of its kind that can start at once. Otherwise the next reservation would keep the
+  // rest of the worker idle beside a single task.
+  bool continues_turn(const Candidate& candidate) const {
+    if (entry_.last_turn != make_turn(candidate)) return false;
+    const Demand demand = candidate.job->job.get_demand(candidate.task);
+    return worker_.used_slots + worker_.count_slots(demand) <= worker_.cpus &&
+           worker_.has_resources(demand, worker_.used_resources);
+  }
+
+  // If wide and narrow tasks of two jobs queued behind each other, the narrow ones would run one at a time.
+  bool must_await_free_slots(const Candidate& candidate, uint32_t slot_count,
+                             std::span<const Candidate> candidates) const {
+    if (2 * slot_count <= worker_.cpus) return candidate.is_reserved();
+    return std::ranges::any_of(candidates, [&](const Candidate& other) {
+      return other.job != candidate.job && 2 * other.job->job.get_demand(other.task).cpus <= worker_.cpus;
+    });
+  }
+
   // A task that could start, but leaves its slots or units to a wider one, goes next.
   void pass_over_task(const Candidate& candidate) {
     if (candidate.job->reservation == kNoReservation) mark_reserved(state_, *candidate.job, candidate.task);

@@ -174,7 +174,7 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
   const WorkerIndex worker = job.job.get_row(task).worker;
   if (entry.stage == Stage::kAssigned && entry.home == worker) return;
-  if (entry.kind == job.reserved_kind) job.reservation = kNoReservation;
+  if (entry.get_slot_kind() == job.reserved_kind) job.reservation = kNoReservation;
   dequeue_task(state, job, task);
   entry.has_left_part |= std::exchange(entry.home, worker) != worker;
   count_open_task(state, job, task);
@@ -182,7 +182,7 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
 }
 
 void mark_reserved(PolicyState& state, JobState& job, TaskIndex task) {
-  job.reserved_kind = job.tasks[task].kind;
+  job.reserved_kind = job.tasks[task].get_slot_kind();
   if (job.reservation == kNoReservation) job.reservation = ++state.reservation_count;
   update_job_order(state, job);
 }

@@ -50,6 +50,9 @@ struct TaskPlacement {
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
   bool is_oversized = false;   // Some worker has too little memory for it.
+
+  // `kind` without its bit for disk growth, which can change between a reservation and the assignment.
+  DemandKind get_slot_kind() const { return kind / 2; }
 };
 
 // Tasks of a split group that one worker claims together.
@@ -194,10 +197,11 @@ struct WorkerState {
   uint64_t queued_slots = 0;
   double queued_slot_seconds = 0;
   double assigned_slot_seconds = 0;
-  TimeUs blocked_since = 0;       // Since then it has had a free slot and a task that must not start.
-  TimeUs no_lookahead_until = 0;  // It runs a task whose successor is critical.
-  bool is_unpredictable = true;   // Its speed is unknown, or attempts have waited too long behind one.
-  TimeUs changed_at = 0;          // The last change of its attempts, replicas or queues.
+  TimeUs blocked_since = 0;                         // Since then it has had a free slot and a task that must not start.
+  std::tuple<TimeUs, JobId, DemandKind> last_turn;  // The last assignment that ended a reservation.
+  TimeUs no_lookahead_until = 0;                    // It runs a task whose successor is critical.
+  bool is_unpredictable = true;  // Its speed is unknown, or attempts have waited too long behind one.
+  TimeUs changed_at = 0;         // The last change of its attempts, replicas or queues.
   TimeUs reviewed_at = 0;
   std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
   float link_share = 0;                 // The share of its busy time for which it downloads in the last plan.

@@ -503,6 +503,27 @@ TEST(FairnessTest, WideJobsDoNotStarveTaskThatExceedsSpareUnits) {
   }
 }
 
+TEST(FairnessTest, NarrowJobFillsTheWorkerBetweenWideTasks) {
+  for (const bool needs_gpu : {false, true}) {
+    for (const int unit_count : {1, 2}) {
+      SCOPED_TRACE(fmt::format("needs_gpu={} unit_count={}", needs_gpu, unit_count));
+      const auto make_tasks = [&](int task_count, int sleep_ms, int count) {
+        TaskLines tasks = make_independent_tasks(task_count, sleep_ms);
+        for (TaskLine& task : tasks)
+          std::tie(task.needs_gpu, task.gpu_count, task.cpus) = std::tuple(needs_gpu, count, needs_gpu ? 1 : count);
+        return tasks;
+      };
+      Scenario scenario = make_scenario(1, make_tasks(16, 200, 8));
+      scenario.workers[0].cpus = 8;
+      scenario.workers[0].resource_counts = {{"gpu", 8}};
+      scenario.jobs.push_back(compile_job(make_tasks(16 / unit_count, 2000, unit_count), 150 * kMillisecond));
+      // One job after the other takes 7.2 s.
+      const SimulationResult result = run_to_success(scenario);
+      for (const pb::JobStatus& status : result.job_statuses) EXPECT_LT(status.elapsed_seconds(), 8);
+    }
+  }
+}
+
 TEST(FairnessTest, JobsThatWaitForOneWorkerDoNotBlockLaterJob) {
   for (const TaskLine& task : {TaskLine{.name = "gpu", .sleep_ms = 10'000, .needs_gpu = true},
                                TaskLine{.name = "wide", .sleep_ms = 10'000, .cpus = 4}}) {
