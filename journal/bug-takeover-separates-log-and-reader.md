@@ -12,4 +12,11 @@ task whose log it needs, after any lost worker.
 
 **Test.** `tests/integration/test_takeover_log_readers.py`.
 
-**Cost.** In those two cases, no descendant of that task is adopted. A loss after the takeover still follows the rules within a job.
+**Second attempt.** Another tester, also a model, found two faults in that fix. It discarded the held output of a `never` descendant,
+which loses data, so a task with such a descendant is now adopted all the same. And with undelivered results, it looked only for adopted
+readers, although a reader that runs can finish on the held log before the rerun commits. Now any reader counts there.
+
+**Cost.** In those cases, no descendant of that task is adopted. A loss after the takeover still follows the rules within a job.
+
+**Open.** `takeover_separates_log_above_never_task`: above an adopted `never` task, the log and its reader can still differ. A fix has to
+rerun only the log's readers, after the rerun of the adopted task. That was not tried.

@@ -29,3 +29,44 @@ def test_log_and_its_reader_agree_after_a_takeover(cluster, results, change):
     if change == "none":
         assert tree["report/x"] == "1.1\n", "both tasks are adopted"
     check_nothing_remains(cluster, job, results)
+
+
+def test_corrected_reader_gets_the_log_that_is_delivered(cluster, results):
+    def write_job(report_prefix):
+        return cluster.write_job(
+            [
+                {"name": "campaign", "hold_on_failure": "5m"},
+                make_task(
+                    "align",
+                    f"sleep 0.5; echo bam > out/x; echo {NONCE} >&2",
+                    is_result=False,
+                    keep_logs=True,
+                    rerun="equivalent",
+                ),
+                make_copy("report", "align/stderr.log", report_prefix),
+            ]
+        )
+
+    resume(cluster, write_job("false"), results, exit_code=1)
+    (results / "align/stdout.log").unlink()
+    resume(cluster, write_job("true"), results)
+    tree = read_tree(results)
+    assert tree["report/x"] == tree["align/stderr.log"]
+
+
+def test_edited_log_reader_keeps_the_output_of_a_never_descendant(cluster, results):
+    def write_job(report_prefix, call_prefix):
+        return cluster.write_job(
+            [
+                {"name": "campaign", "hold_on_failure": "5m"},
+                make_task("prepare", "echo a > out/x", is_result=False, keep_logs=True, rerun="equivalent"),
+                make_copy("report", "prepare/stderr.log", report_prefix),
+                make_task("convert", "echo b > out/x", ["prepare/x"], is_result=False),
+                make_task("acquire", f"echo {NONCE} > out/x", ["convert/x"], is_result=False, rerun="never"),
+                make_copy("call", "acquire/x", call_prefix),
+            ]
+        )
+
+    resume(cluster, write_job("true", "false"), results, exit_code=1)
+    resume(cluster, write_job(": edited", "true"), results)
+    assert read_tree(results)["call/x"] == "1.1\n"

@@ -198,19 +198,19 @@ class SourceFinder {
     if (job_.graph->get_settings(task).rerun != RerunMode::kEquivalent) return false;
     const auto logs = job_.get_outputs(task) | std::views::drop(job_.graph->get_declared_output_count(task));
     return std::ranges::any_of(logs, [&](ObjectIndex log) {
-      return std::ranges::any_of(job_.graph->get_consumers(log), [&](TaskIndex reader) {
-        return is_delivered ? will_run[reader] : sources_[reader] != kNone;
-      });
+      return std::ranges::any_of(job_.graph->get_consumers(log),
+                                 [&](TaskIndex reader) { return !is_delivered || will_run[reader]; });
     });
   }
 
   // A task runs anew if its outputs would take space that earlier tasks or other jobs need. The held job's outputs were
-  // never admitted, and could fill the disks. So does one whose log readers would not follow its certain rerun. Returns
-  // whether it excluded any.
+  // never admitted, and could fill the disks. So does one whose log readers would not follow its certain rerun, unless
+  // that would discard the commit of a descendant with rerun=never. Returns whether it excluded any.
   bool exclude_unadmitted_tasks() {
     const std::vector<TaskIndex>& order = job_.plan->task_order;
     std::vector<bool> will_run(order.size());
-    std::vector<int64_t> task_bytes(order.size());  // Its stored outputs that such tasks read.
+    std::vector<bool> has_never_descendant(order.size());  // Only adopted ones count.
+    std::vector<int64_t> task_bytes(order.size());         // Its stored outputs that such tasks read.
     uint32_t front_rank = kNone;
     bool has_excluded = false;
     for (const TaskIndex task : order | std::views::reverse) {
@@ -231,7 +231,11 @@ class SourceFinder {
         }
       }
       if (will_run[task]) front_rank = job_.get_rank(task);
-      if (source != kNone && will_run[task] && would_separate_log_readers(task, is_delivered, will_run)) {
+      if (source == kNone) continue;
+      if (has_never_descendant[task] || !job_.can_rerun(task)) {
+        for (const ObjectIndex input : job_.graph->get_inputs(task))
+          has_never_descendant[job_.graph->get_producer(input)] = true;
+      } else if (will_run[task] && would_separate_log_readers(task, is_delivered, will_run)) {
         sources_[task] = kNone;
         has_excluded = true;
       }
