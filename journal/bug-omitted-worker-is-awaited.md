@@ -1,10 +1,13 @@
-# A job waited for a worker that `cluster start` had left out
+# A job waits for a worker that `cluster start` has left out (open)
 
-- **Found by:** A tester (a model).
-- **Symptom:** After `cluster stop` and `cluster start` with one worker instead of two, a `rerun = "never"` task waited 10 minutes.
+- **Found by:** A tester (a model). `tests/known_bugs/operator/restart_with_fewer_workers_stalls_job.py` shows it.
+- **Symptom:** After `cluster stop` and `cluster start` with one worker instead of two, a `rerun = "never"` task waits 10 minutes.
+  Nothing is lost.
 - **Cause:** A stopped worker is absent, and such a task waits for it to take the second copy.
-- **Fix:** `cluster start` already refuses to omit a worker that has files. It now tells the scheduler that the omitted ones are
-  retired, which ends their absence as the exchange of a disk does. A later start can use them again.
-- **Test:** `test_local_cluster_changes.py::test_job_does_not_wait_for_an_omitted_worker`.
-- **Cost:** One request per omitted worker.
+- **Tried and undone:** `cluster start` told the scheduler to retire each omitted worker by name, which ended its absence. Another
+  tester (a model) showed that this lost data. A separately started worker of the same name was down and had the only copy of a
+  `rerun = "never"` output. The job failed after 32 s, and the worker deleted the output when it returned. An unmounted or unreadable
+  directory also counted as one without files, `worker drain` no longer knew the worker, and a removed directory still caused the wait.
 - **Rejected:** Stopping idle workers by a drain request instead of SIGTERM. It misses a stop with a live job, and a reboot.
+  Retiring only a worker that the scheduler knows to have no files misses the same cases, as it has no inventory after its restart.
+- **Not tried:** Retiring by the identity in the worker's directory, once its files could be listed.

@@ -11,3 +11,8 @@
 - **Tests:** `test_access_changes.py`, `test_local_cluster_changes.py`.
 - **Cost:** One more file in the directory of a local cluster. One that an earlier release started lacks it.
 - **Rejected:** Naming the socket after the directory. A copy of the access file could then no longer stop the cluster.
+- **Links:** Another tester (a model) showed that `cluster stop` missed the socket's file through a link to `DIR/access`. It now
+  resolves the link, unless `--directory` is given.
+- **Open:** A copy of `DIR/access` with the new secret names neither the directory nor the old secret, so `cluster stop` finds no cluster
+  through it. `--directory DIR` works. A socket named after the address was not tried.
+  `tests/known_bugs/operator/secret_change_hides_cluster_from_access_copy.py` shows it.

@@ -76,7 +76,6 @@ class Launcher {
       scheduler_ids_.insert(id);
     }
     HANDOFF_RETURN_IF_ERROR(wait_for_workers(0));
-    HANDOFF_RETURN_IF_ERROR(retire_omitted_workers());
     const std::string cpus = fmt::to_string(options_.cpus != 0 ? options_.cpus : get_cpu_share(options_.worker_count));
     for (uint32_t index = 0; index < options_.worker_count; ++index) {
       const std::string name = fmt::format("worker-{}", index);
@@ -136,17 +135,6 @@ class Launcher {
     HANDOFF_ASSIGN_OR_RETURN(const pid_t id, spawn_handoff(arguments, log_path, ChildLifetime::kBoundToParent));
     children_[id] = log_path;
     return id;
-  }
-
-  // start_local_cluster has checked that they have no files. Jobs would wait the absence timeout for their return.
-  absl::Status retire_omitted_workers() {
-    for (const auto& [index, name] : list_omitted_workers(options_)) {
-      pb::ClientRequest request;
-      request.mutable_drain_worker()->set_name(name);
-      request.mutable_drain_worker()->set_is_retired(true);
-      HANDOFF_RETURN_IF_ERROR(client_.call(request).status());
-    }
-    return absl::OkStatus();
   }
 
   absl::Status wait_for_workers(uint32_t count) {

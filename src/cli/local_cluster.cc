@@ -62,7 +62,10 @@ Access generate_loopback_access() { return generate_access({{"127.0.0.1", 0}}); 
 // A worker that is not started keeps its files from the jobs that continue.
 absl::Status check_omitted_workers(const LocalClusterOptions& options) {
   uint32_t required_count = 0;
-  for (const auto& [index, name] : list_omitted_workers(options)) {
+  for (const std::string& name : list_directory(options.directory).value_or(std::vector<std::string>())) {
+    uint32_t index = 0;
+    if (absl::string_view suffix = name; !absl::ConsumePrefix(&suffix, "worker-") || !absl::SimpleAtoi(suffix, &index))
+      continue;
     const auto names = list_directory(options.directory / name / "jobs");
     if (names.ok() && !names->empty()) required_count = std::max(required_count, index + 1);
   }
@@ -77,17 +80,6 @@ absl::Status check_omitted_workers(const LocalClusterOptions& options) {
 fs::path get_cluster_access_path(const fs::path& cluster_directory) { return cluster_directory / "access"; }
 
 std::string get_scheduler_name(size_t index) { return index == 0 ? "scheduler" : fmt::format("scheduler-{}", index); }
-
-std::map<uint32_t, std::string> list_omitted_workers(const LocalClusterOptions& options) {
-  std::map<uint32_t, std::string> names;
-  for (const std::string& name : list_directory(options.directory).value_or(std::vector<std::string>())) {
-    uint32_t index = 0;
-    if (absl::string_view suffix = name;
-        absl::ConsumePrefix(&suffix, "worker-") && absl::SimpleAtoi(suffix, &index) && index >= options.worker_count)
-      names[index] = name;
-  }
-  return names;
-}
 
 uint32_t get_cpu_share(uint32_t worker_count) {
   return std::max(1U, worker::read_cpu_limit() / std::max(1U, worker_count));
@@ -131,10 +123,15 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
 absl::Status stop_local_cluster(const Access& access, const fs::path& directory) {
   absl::Status status = request_stop(get_stop_socket_name(access), directory);
   if (get_errno(status) == ECONNREFUSED || absl::IsNotFound(status)) {
-    const fs::path own_directory = directory.empty() ? access.path.parent_path() / "." : directory;
-    const absl::StatusOr<std::string> socket_name = read_file(own_directory / kStopSocketFileName);
-    const bool is_own_file = access.path.filename() == get_cluster_access_path({});
-    if (is_own_file && socket_name.ok() && request_stop(*socket_name, own_directory).ok()) return absl::OkStatus();
+    std::vector<fs::path> paths = {access.path};
+    // A link in `directory` may lead to the access file of another cluster.
+    if (std::error_code error; directory.empty()) paths.push_back(fs::canonical(access.path, error));
+    for (const fs::path& path : paths) {
+      if (path.filename() != get_cluster_access_path({})) continue;
+      const fs::path own_directory = directory.empty() ? path.parent_path() / "." : directory;
+      const absl::StatusOr<std::string> socket_name = read_file(own_directory / kStopSocketFileName);
+      if (socket_name.ok() && request_stop(*socket_name, own_directory).ok()) return absl::OkStatus();
+    }
   }
   if (get_errno(status) != ECONNREFUSED) return status;
   return absl::NotFoundError(fmt::format("no cluster of `handoff cluster start` runs on this machine with scheduler={}",

@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <thread>
 
@@ -18,8 +17,6 @@ namespace handoff {
 std::filesystem::path get_cluster_access_path(const std::filesystem::path& cluster_directory);
 // Names the state directory and the log of that scheduler in the cluster's directory.
 std::string get_scheduler_name(size_t index);
-// The names, by index, of the workers that have a directory from an earlier start and are beyond options.worker_count.
-std::map<uint32_t, std::string> list_omitted_workers(const LocalClusterOptions& options);
 
 // The CPUs of this process, divided among `worker_count` workers. At least 1.
 uint32_t get_cpu_share(uint32_t worker_count);

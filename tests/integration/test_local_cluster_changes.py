@@ -1,24 +1,12 @@
-"""`cluster start` and `cluster stop` after a change of the worker count or of the access file."""
+"""`cluster start` and `cluster stop` after a change of the access file."""
 
 import json
 import shutil
 from contextlib import ExitStack
 
 import pytest
-from harness import read_tree, run_handoff
+from harness import run_handoff
 from test_local_cluster import ENVIRONMENT
-
-NEVER_JOB = """
-[tasks.produce]
-rerun = "never"
-outputs = ["x"]
-command = "echo x > out/x"
-[tasks.consume]
-inputs = ["produce/x"]
-outputs = ["x"]
-results = ["x"]
-command = "cat in/produce/x > out/x"
-"""
 
 
 def run_cluster_command(*arguments, **options):
@@ -38,27 +26,6 @@ def start_local_cluster(tmp_path):
         yield start
 
 
-@pytest.mark.parametrize("has_live_job", [False, True])
-def test_job_does_not_wait_for_an_omitted_worker(start_local_cluster, tmp_path, results, has_live_job):
-    directory = tmp_path / "cluster"
-    access = ["--access", directory / "access"]
-    options = ["--cpus", 2, "--scheduler-option=--lease=3s"]
-    start_local_cluster(directory, "--workers", 2, *options)
-    if has_live_job:  # `cluster stop` then kills the workers. No worker has the CPUs, so none gets a file.
-        (tmp_path / "wide.jsonl").write_text(json.dumps({"name": "wide", "command": "true", "cpus": 64}))
-        run_handoff("submit", tmp_path / "wide.jsonl", *access)
-    run_cluster_command("stop", *access)
-    start_local_cluster(directory, "--workers", 1, *options)
-    (tmp_path / "job.toml").write_text(NEVER_JOB)
-    run_handoff("run", tmp_path / "job.toml", "--results", results, *access)
-    assert read_tree(results) == {"consume/x": "x\n"}
-
-    run_cluster_command("stop", *access)
-    start_local_cluster(directory, "--workers", 2, *options)
-    workers = json.loads(run_handoff("workers", "--json", *access).stdout)
-    assert [row["state"] for row in workers] == ["active", "active"]
-
-
 @pytest.mark.parametrize("link_name", ["trial/access", "link"])
 def test_start_leaves_the_linked_access_file_of_another_cluster(start_local_cluster, tmp_path, link_name):
     original = tmp_path / "original/access"
@@ -74,13 +41,16 @@ def test_start_leaves_the_linked_access_file_of_another_cluster(start_local_clus
     assert "schedulers" in (tmp_path / "trial/access").read_text()
 
 
-@pytest.mark.parametrize("option, name", [("--directory", "cluster"), ("--access", "cluster/access")])
+@pytest.mark.parametrize(
+    "option, name", [("--directory", "cluster"), ("--access", "cluster/access"), ("--access", "link")]
+)
 def test_cluster_restarts_after_its_access_file_got_a_new_secret(start_local_cluster, tmp_path, option, name):
     directory = tmp_path / "cluster"
     start_local_cluster(directory, "--workers", 1)
     address = json.loads(run_handoff("schedulers", "--json", "--access", directory / "access").stdout)[0]["address"]
     run_handoff("access", "create", "--scheduler", address, "--output", tmp_path / "new-access")
     (tmp_path / "new-access").rename(directory / "access")
+    (tmp_path / "link").symlink_to(directory / "access")
     (tmp_path / "backup").mkdir()
     for file_name in ("access", "stop-socket"):
         shutil.copy(directory / file_name, tmp_path / "backup")
