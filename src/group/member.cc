@@ -35,7 +35,8 @@ void Member::handle_tick() {
   scheduler_wait_us_ += kTickIntervalUs;
   if (pending_command_count_ > 0) {
     copy_wait_us_ += kTickIntervalUs;
-    copy_step_wait_us_ += kTickIntervalUs;
+    // A probe stores nothing. If the others cannot continue either, as on a shared disk, an exit would end the group.
+    if (!is_only_probe_pending_ || can_peers_continue()) copy_step_wait_us_ += kTickIntervalUs;
   }
   if (copy_step_wait_us_ > kDiskTimeoutUs) {
     return host_.report_failure(absl::UnavailableError(
@@ -159,6 +160,7 @@ void Member::handle_damaged_graph(std::string token) { queue_copy_command(Repair
 void Member::queue_copy_command(CopyCommand command) {
   ++pending_command_count_;
   copy_idle_us_ = 0;
+  is_only_probe_pending_ = std::holds_alternative<ProbeDisk>(command);
   host_.queue_copy_command(std::move(command));
 }
 
@@ -167,6 +169,14 @@ void Member::probe_idle_disk() {
   if (pending_command_count_ > 0) return;
   copy_idle_us_ += kTickIntervalUs;
   if (copy_idle_us_ >= kDiskProbeIntervalUs) queue_copy_command(ProbeDisk{});
+}
+
+bool Member::can_peers_continue() const {
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    if (index == index_) continue;
+    if (const pb::MemberStatus* peer = find_peer(index); peer == nullptr || peer->is_stalled()) return false;
+  }
+  return true;
 }
 
 void Member::advance_log() {

@@ -130,6 +130,7 @@ class Member {
   void handle_gap();
   void queue_copy_command(CopyCommand command);
   void probe_idle_disk();
+  bool can_peers_continue() const;
   Revision get_majority_revision() const;
   void compact_log();
   void update_free_space();
@@ -139,6 +140,8 @@ class Member {
   const std::string etcd_release_;
   CopyState copy_;
   size_t pending_command_count_ = 0;
+  bool is_only_probe_pending_ = false;  // Meaningless if pending_command_count_ is 0.
+
   TimeUs copy_wait_us_ = 0;       // Since the last progress of the pending commands.
   TimeUs copy_step_wait_us_ = 0;  // Since their last step.
   TimeUs copy_idle_us_ = 0;       // For how long no command has been pending.

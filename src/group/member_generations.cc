@@ -174,18 +174,20 @@ void Member::check_membership() {
     return get_errno(failure) == ENOSPC ? host_.report_failure(failure) : leave_generation(get_message(failure));
   }
   if (are_peers_waiting()) return leave_generation("both other members have left it");
-  bool are_all_responsive = !is_disk_hung() && !is_scheduler_hung();
+  bool are_all_responsive = !is_scheduler_hung();
   TimeUs timeout_us = kElectionTimeoutUs;
   for (size_t index = 0; index < kGroupSize; ++index) {
     if (index == index_) continue;
     const pb::MemberStatus* peer = find_peer(index);
-    are_all_responsive &= peer != nullptr && !peer->is_stalled();
+    are_all_responsive &= peer != nullptr;
     if (is_in_generation(peer) && peer->term() != 0) timeout_us = kCatchUpTimeoutUs;
   }
   // A new participant receives no entry until it has the whole database.
   const uint64_t downloaded_bytes = membership_->consensus->get_state().downloaded_bytes;
   const bool is_downloading = std::exchange(membership_->downloaded_bytes, downloaded_bytes) != downloaded_bytes;
-  membership_->deadlock_us = are_all_responsive && !is_downloading ? membership_->deadlock_us + kTickIntervalUs : 0;
+  // A stall only suspends the timer, because each probe of a slow disk causes one.
+  const TimeUs elapsed_us = !is_disk_hung() && can_peers_continue() ? kTickIntervalUs : 0;
+  membership_->deadlock_us = are_all_responsive && !is_downloading ? membership_->deadlock_us + elapsed_us : 0;
   if (membership_->deadlock_us > timeout_us)
     leave_generation("all members are reachable, and its log does not advance");
 }

@@ -14,6 +14,7 @@ class MemberTest : public testing::Test, public MemberHost {
     for (const size_t index : {1, 2}) {
       pb::MemberStatus status;
       status.set_incarnation(index);
+      status.set_is_stalled(are_peers_stalled_);
       status.mutable_journal()->set_position(10 * index);
       for (const uint64_t incarnation : {seen_incarnation, 1UL, 2UL}) status.add_seen_incarnations(incarnation);
       status.mutable_seen_times_us()->Resize(kGroupSize, get_time() - age_us);
@@ -45,6 +46,7 @@ class MemberTest : public testing::Test, public MemberHost {
 
   absl::Status failure_;
   size_t queued_command_count_ = 0;
+  bool are_peers_stalled_ = false;
   GroupNetwork network_{1};
   ConsensusModel model_{network_};
   Member member_{0, {}, *this};
@@ -114,6 +116,38 @@ TEST_F(MemberTest, StaysInItsGenerationAndThenFailsWhileItsIdleDiskHangs) {
   EXPECT_EQ(failure_, absl::OkStatus());
   run_hung_ticks(Member::kDiskTimeoutUs + 5 * kSecond);
   EXPECT_TRUE(absl::IsUnavailable(std::exchange(failure_, {})));
+}
+
+TEST_F(MemberTest, OutlastsTheHangOfAnIdleDiskThatAllMembersShare) {
+  const uint64_t incarnation = member_.get_status().incarnation();
+  send_waiting_statuses(incarnation);
+  const uint64_t generation_id = member_.get_generation_id();
+  run_tick(incarnation);
+  for (TimeUs elapsed_us = 0; elapsed_us < 3 * Member::kDiskTimeoutUs; elapsed_us += Member::kTickIntervalUs) {
+    are_peers_stalled_ = member_.get_status().is_stalled();
+    run_tick(incarnation, /*is_disk_hung=*/true);
+  }
+  are_peers_stalled_ = false;
+  run_tick(incarnation);
+  EXPECT_EQ(member_.get_generation_id(), generation_id);
+  EXPECT_EQ(failure_, absl::OkStatus());
+}
+
+TEST_F(MemberTest, LeavesADeadlockedGenerationAlthoughEachProbeStallsAllMembers) {
+  const uint64_t incarnation = member_.get_status().incarnation();
+  send_waiting_statuses(incarnation);
+  const uint64_t generation_id = member_.get_generation_id();
+  run_tick(incarnation);
+  int stall_count = 0;
+  for (TimeUs elapsed_us = 0; elapsed_us < 30 * kSecond && member_.get_generation_id() == generation_id;
+       elapsed_us += Member::kTickIntervalUs) {
+    // A command returns one tick after the member has reported the stall.
+    are_peers_stalled_ = member_.get_status().is_stalled();
+    stall_count += are_peers_stalled_ ? 1 : 0;
+    run_tick(incarnation, /*is_disk_hung=*/!are_peers_stalled_);
+  }
+  EXPECT_GT(stall_count, 0);
+  EXPECT_NE(member_.get_generation_id(), generation_id);
 }
 
 }  // namespace
