@@ -7,6 +7,8 @@
 - **Fixed:** In an allocation without a time limit, an idle worker exited during a long outage of the scheduler, and the script deleted
   its replicas. The script now always passes `--time-limit`, with which the worker stays. Such an allocation then needs `scancel` if the
   scheduler never returns. Test: `test_worker_of_an_unlimited_allocation_has_a_time_limit`, with `IdleTimeoutTest`.
+  Another tester (a model) showed that this limit of 3650 days cost the worker its preference over one with 5 minutes left. A worker now
+  reports no lifetime for it. Test: `IdleTimeoutTest.WorkerOfAnUnlimitedAllocationReportsNoLifetime`.
 - **Why the rest has no fix:** Slurm kills every process after `KillWait`, whatever the script does. If no peer has taken the bytes by
   then, they can be only in these locations:
 

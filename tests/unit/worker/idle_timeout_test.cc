@@ -40,5 +40,18 @@ TEST_F(IdleTimeoutTest, WorkerWithATimeLimitWaitsForTheScheduler) {
   EXPECT_THAT(advance_time(2 * kWaitUs), Not(Contains(StartsWith("Exit"))));
 }
 
+TEST_F(IdleTimeoutTest, WorkerOfAnUnlimitedAllocationReportsNoLifetime) {
+  config_.time_limit_us = kSecond * 86400 * 3650;
+  start_worker();
+  ASSERT_TRUE(last_frame_.messages(0).has_hello());
+  EXPECT_EQ(last_frame_.messages(0).hello().lifetime_us(), 0);
+}
+
+TEST_F(IdleTimeoutTest, WorkerOfALimitedAllocationReportsItsLifetime) {
+  config_.time_limit_us = kSecond * 86400 * 365;
+  start_worker();
+  EXPECT_GT(last_frame_.messages(0).hello().lifetime_us(), kSecond * 86400 * 364);
+}
+
 }  // namespace
 }  // namespace handoff::worker
