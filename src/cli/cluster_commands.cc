@@ -29,6 +29,9 @@ absl::Status check_member_order(const Access& source, const Access& access) {
     const size_t source_index =
         std::ranges::find(source.schedulers, access.schedulers[index]) - source.schedulers.begin();
     if (source_index == index || source_index == kGroupSize) continue;
+    // `source` may itself have the address at the wrong index. A member that is down takes its index at its next start.
+    const auto rows = query_members(TlsContext(source.secret), source);
+    if (rows.ok() && (*rows)[source_index].state() == "unreachable") continue;
     return absl::InvalidArgumentError(
         fmt::format("--scheduler {} is member {} in {} and would become member {}; keep the order of {}, and write a "
                     "new address in the position of the one that it replaces",

@@ -52,14 +52,23 @@ def test_supervisor_reports_an_exit_after_a_new_secret(start_cluster):
     cluster.wait_for_workers(["worker-0"], "lost")
 
 
-def test_access_create_refuses_to_move_a_member(stopped_cluster):
-    cluster = stopped_cluster
-    first, _, third = Group(cluster).addresses
+def test_access_create_refuses_to_move_a_member(group):
+    cluster = group.cluster
+    first, _, third = group.addresses
     text = cluster.access_file.read_text()
     options = [f"--scheduler={address}" for address in (first, third, cluster.reserve_address())]
     options += ["--secret-from", cluster.access_file, "--output", cluster.access_file]
     assert f"{third} is member 3" in cluster.run("access", "create", *options, exit_code=1).stderr
     assert cluster.access_file.read_text() == text
+
+
+def test_access_create_corrects_the_index_of_a_replacement(stopped_cluster):
+    cluster = stopped_cluster
+    first, second, third = Group(cluster).addresses
+    replacement = cluster.reserve_address()
+    replace_access_file(cluster, [first, second, replacement], keeps_secret=True)
+    replace_access_file(cluster, [first, replacement, third], keeps_secret=True)
+    assert f'"{first}", "{replacement}", "{third}"' in cluster.access_file.read_text()
 
 
 def test_members_ignore_a_file_that_moves_a_connected_member(group):
