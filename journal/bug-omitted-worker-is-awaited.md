@@ -11,3 +11,4 @@
 - **Rejected:** Stopping idle workers by a drain request instead of SIGTERM. It misses a stop with a live job, and a reboot.
   Retiring only a worker that the scheduler knows to have no files misses the same cases, as it has no inventory after its restart.
 - **Not tried:** Retiring by the identity in the worker's directory, once its files could be listed.
+- **Test of the undo:** `test_local_cluster_changes.py::test_omitted_worker_stays_known`.

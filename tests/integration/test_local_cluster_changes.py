@@ -1,4 +1,4 @@
-"""`cluster start` and `cluster stop` after a change of the access file."""
+"""`cluster start` and `cluster stop` after a change of the worker count or of the access file."""
 
 import json
 import shutil
@@ -58,3 +58,14 @@ def test_cluster_restarts_after_its_access_file_got_a_new_secret(start_local_clu
     run_cluster_command("start", "--directory", directory, "--workers", 1, exit_code=1)
     run_cluster_command("stop", option, tmp_path / name)
     start_local_cluster(directory, "--workers", 1)
+
+
+def test_omitted_worker_stays_known(start_local_cluster, tmp_path):
+    """The scheduler must still expect it: a worker of that name may have the only copy of an output."""
+    directory = tmp_path / "cluster"
+    start_local_cluster(directory, "--workers", 2)
+    run_cluster_command("stop", "--directory", directory)
+    start_local_cluster(directory, "--workers", 1)
+    result = run_handoff("worker", "drain", "worker-1", "--access", directory / "access", exit_code=None)
+    # `cluster stop` kills a worker that exits too slowly.
+    assert result.returncode == 0 or "worker-1 is lost" in result.stderr, result.stderr
