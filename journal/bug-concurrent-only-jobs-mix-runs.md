@@ -18,3 +18,12 @@ replaces the test of the warning, and asserts that the other result stays curren
 now replaces the kept result by a job of another file, because `--only` is refused there.
 
 **Cost.** A deterministic shared task is refused too, until a result that descends from it is delivered.
+
+**A result of a live job.** A tester (a model) found that `--only=test` read `split/x` from a live job, which then rolled back and
+replaced it. That was old with `--resume`, and new without it, once [`--only` used upstream results](bug-only-without-resume-reruns-upstream.md).
+Now only the results that the live job has kept count as final. The cost is a wait for that job, even if the task is deterministic.
+Test: `test_result_of_a_live_job_is_read_only_after_that_job_has_ended`.
+
+**A complete job beside a live `--only` job** needs no such check. It claims all its results, so it is refused if its file has an array
+that the live job delivers: `test_complete_job_is_refused_beside_a_live_selection`. A file without that array is another job, whose graph does not
+show what those results depend on, and the two are as unrelated as if they ran one after the other.

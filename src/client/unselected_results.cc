@@ -62,11 +62,11 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
 
 absl::Status check_concurrent_job(const CompiledJob& job, const Manifest& manifest, const ClaimRecord& other_claim) {
   const JobGraph& graph = *job.complete_graph;
+  // A result that the other job has delivered is pending too, because a rollback replaces it.
   absl::flat_hash_set<std::string> pending_paths;
   for (const std::string& path : other_claim.result_paths) {
     const auto record = manifest.results.find(path);
-    if (record == manifest.results.end() ||
-        (record->second.job.token != other_claim.token && !manifest.is_kept(other_claim.token, record->second)))
+    if (record == manifest.results.end() || !manifest.is_kept(other_claim.token, record->second))
       pending_paths.insert(path);
   }
   const auto will_run = [&](TaskIndex task) { return !job.graph->get_settings(task).is_upload; };
@@ -86,7 +86,7 @@ absl::Status check_concurrent_job(const CompiledJob& job, const Manifest& manife
                                 : !may_differ || is_equivalent || (!is_read && !will_run(task)))
         continue;
       return absl::FailedPreconditionError(fmt::format(
-          "{0} has not ended and has yet to deliver results that also depend on task {1}, so the two jobs could use "
+          "{0} has not ended and may still deliver results that also depend on task {1}, so the two jobs could use "
           "different runs of it. Run this command once that job has ended, or select both arrays in one job. If the "
           "difference does not matter, set rerun=equivalent",
           other_claim.job == 0 ? "another job for this directory" : fmt::format("job {}", other_claim.job),

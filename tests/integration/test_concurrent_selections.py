@@ -1,7 +1,7 @@
 """Two live jobs of one results directory do not make their results from different runs of a task."""
 
 import pytest
-from harness import make_wait_command, read_tree
+from harness import make_wait_command, read_tree, wait_until
 
 RANDOM_COMMAND = "date +%s%N > out/o"
 
@@ -63,3 +63,27 @@ def test_jobs_that_cannot_mix_runs_are_concurrent(cluster, results, tmp_path, sp
     cluster.run("collect", 2, "--results", results)
     files = read_tree(results)
     assert (files["train/o"] == files["test/o"]) == ("equivalent" not in split_keys)
+
+
+@pytest.mark.parametrize("options", [[], ["--resume"]])
+def test_result_of_a_live_job_is_read_only_after_that_job_has_ended(cluster, results, tmp_path, options):
+    gate = tmp_path / "gate"
+    arguments = [write_job(cluster, gate, f'command = "{RANDOM_COMMAND}", results = "o"'), "--results", results]
+    cluster.run("submit", *arguments, "--only=split", "--only=train")
+    manifest = results / ".handoff/manifest"
+    wait_until(lambda: manifest.exists() and "split/o" in manifest.read_text(), "split/o is recorded")
+    assert "job 1 has not ended" in cluster.run("run", *arguments, *options, "--only=test", exit_code=2).stderr
+    cluster.run("run", *arguments, *options, "--only=other")
+    gate.touch()
+    cluster.run("collect", 1, "--results", results)
+    cluster.run("run", *arguments, *options, "--only=test")
+    files = read_tree(results)
+    assert files["split/o"] == files["train/o"] == files["test/o"]
+
+
+@pytest.mark.parametrize("options", [[], ["--resume"]])
+def test_complete_job_is_refused_beside_a_live_selection(cluster, results, tmp_path, options):
+    arguments = [write_job(cluster, tmp_path / "gate"), "--results", results]
+    cluster.run("submit", *arguments, "--only=train")
+    assert "belongs to job 1" in cluster.run("run", *arguments, *options, exit_code=2).stderr
+    cluster.run("cancel", 1)
