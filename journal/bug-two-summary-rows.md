@@ -21,3 +21,7 @@ is still a sample: it equals a sheet of the libraries `polyA`, `total` and `smal
 
 **Units and missing values.** A tester (a model) found that `Total,NA,3` and `Total,3 Gb` became samples. Both now count as numbers.
 Test: `RefusesSummaryWithUnitsAndMissingValues`.
+
+**Two more parameter sheets.** A tester (a model) found that those rules refused `mean,NA` after `knn,5`, and `sum,128` after two rows with 64.
+A last row with a unit or a missing value now needs a number that differs from the first row's, and a sum of equal numbers counts only
+for a label with `total`. So `Total,NA,1` below a single sample with 1 is a sample again. Test: `AcceptsMethodsThatAreNamedLikeSummaries`.

@@ -176,7 +176,10 @@ void check_no_computed_summary(std::span<const SheetRow> rows, const std::string
     for (size_t column = 0; column < row.cells.size(); ++column) {
       const auto number = parse_rounded_number(remove_unit(row.cells[column]));
       if (!number) continue;
-      if (may_be_summary && sums[column].is_summarized_by(number->first, number->second)) {
+      // A parameter is often a multiple of an earlier value, and "sum" may name a method.
+      const bool is_conclusive =
+          sums[column].has_distinct_numbers || absl::AsciiStrToLower(*label).find("total") != label->npos;
+      if (may_be_summary && is_conclusive && sums[column].is_summarized_by(number->first, number->second)) {
         reject_at(format_location(path, row.line),
                   "the row starts with {} and {} is the sum or mean of the rows above, so it may be a summary; delete "
                   "it, or move it to the top if it is data",
@@ -185,6 +188,16 @@ void check_no_computed_summary(std::span<const SheetRow> rows, const std::string
       sums[column].add_number(number->first);
     }
   }
+}
+
+// Whether `row` has a number that `first_row` does not have in that column.
+bool has_different_number(const SheetRow& row, const SheetRow& first_row) {
+  for (size_t column = 0; column < row.cells.size(); ++column) {
+    if (parse_rounded_number(remove_unit(row.cells[column])) &&
+        (column >= first_row.cells.size() || row.cells[column] != first_row.cells[column]))
+      return true;
+  }
+  return false;
 }
 
 // Rejects a row whose first filled cell is a label such as "Total", if it has fewer filled cells than another row, or
@@ -216,6 +229,9 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   for (size_t count = rows.size(); count > 1 && is_labelled(rows[count - 1]); --count) {
     const SheetRow& row = rows[count - 1];
     const auto label = find_label(row);
+    // A method without parameters, as in "mean,NA", summarizes nothing.
+    if (!std::all_of(label + 1, row.cells.end(), has_only_number_characters) && !has_different_number(row, rows[0]))
+      break;
     if (label_counts[*label] == 1) {
       reject_at(format_location(path, row.line),
                 "the row starts with {} and no sample follows, so it may be a summary; delete it, or move it up if it "

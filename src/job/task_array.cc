@@ -214,21 +214,22 @@ class ArrayTemplates {
   TupleMap<uint32_t> templates_;  // By the values of `axes_`.
 };
 
-// Whether `word` is a part of `value`, as "fail" is of "QC_failed", extends it, or has its stem, as "failure" has that
-// of "failed". A negation, as in "not_done", is another value.
+// Whether `word` and `value` are inflections of one word, as "fail", "failure" and "QC_failed" are. Any other part or
+// ending makes another value, as in "not_done", "adjacent_normal" and "testis".
 bool is_variant_of(const std::string& word, const std::string& value) {
   constexpr size_t kMinStemBytes = 4;
-  constexpr size_t kMaxEndingBytes = 3;
-  const std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(value), absl::ByAnyChar("_-. "));
-  if (parts[0] == "not" || parts[0] == "non" || parts[0] == "no") return false;
-  const std::string lower_word = absl::AsciiStrToLower(word);
-  // So are words that differ only in their last letter, as "SITEA" and "SITEB" do.
+  constexpr std::string_view kEndings[] = {"", "d", "e", "ed", "ing", "ped", "s", "ure"};
+  std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(value), absl::ByAnyChar("_-. "));
+  std::erase(parts, "qc");
+  if (parts.size() != 1) return false;
+  // So do words that differ only in their last letter, as "SITED" and "SITEE" do.
   if (word.size() == value.size() && value.starts_with(word.substr(0, word.size() - 1))) return false;
-  return std::ranges::any_of(parts, [&](const std::string& part) {
-    const size_t stem_bytes = std::ranges::mismatch(lower_word, part).in2 - part.begin();
-    return stem_bytes >= kMinStemBytes && std::ranges::all_of(part, absl::ascii_isalpha) &&
-           std::max(lower_word.size(), part.size()) <= stem_bytes + kMaxEndingBytes;
-  });
+  const std::string lower_word = absl::AsciiStrToLower(word);
+  const size_t stem_bytes = std::ranges::mismatch(lower_word, parts[0]).in1 - lower_word.begin();
+  const auto is_inflected = [&](std::string_view text) {
+    return std::ranges::count(kEndings, text.substr(stem_bytes)) > 0;
+  };
+  return stem_bytes >= kMinStemBytes && is_inflected(lower_word) && is_inflected(parts[0]);
 }
 
 // Whether `word` has a capital letter after a small one, as "siteA" has. It is then a member of a series.

@@ -187,6 +187,8 @@ TEST_F(TaskInputsTest, VariantOfExcludedValueIsRefused) {
                                               {"not_done", "done"},
                                               {"control", "contaminated"},
                                               {"batch1", "batch"},
+                                              {"testis", "test"},
+                                              {"adjacent_normal", "normal"},
                                               {"PASS", "FAIL"}}) {
     load_job("job.toml", make_task(value, excluded_value));
     EXPECT_THAT(get_task_names(), ElementsAre("t/S1", "t/S2"));
