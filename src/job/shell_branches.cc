@@ -71,6 +71,10 @@ void ShellBranches::scan_keyword(std::string_view before, std::string_view text)
     open_block(BlockKind::kCase);
   } else if (opens_with("for") || opens_with("while") || opens_with("until") || opens_with("select")) {
     open_block(BlockKind::kLoop);
+    blocks_.back().is_condition_negated = opens_with("until");
+  } else if (opens_with("exit") || opens_with("return") || opens_with("break") || opens_with("continue")) {
+    // Outside a branch of `case`, the word is a pattern.
+    is_assigned_ |= block.kind != BlockKind::kCase || block.is_in_branch;
   } else if ((block.kind == BlockKind::kIf && opens_with("then")) ||
              (block.kind == BlockKind::kLoop && opens_with("do"))) {
     start_branch();
@@ -133,6 +137,8 @@ void ShellBranches::start_branch() {
   block.is_assigned_before_branch = is_assigned_;
   if (!block.is_assigned_before_first_branch) block.is_assigned_before_first_branch = is_assigned_;
   block.is_in_branch = true;
+  if (block.kind != BlockKind::kCase && !block.is_condition_negated)
+    is_assigned_ |= block.list.is_assigned_on_previous_success;
   start_list();
 }
 
@@ -153,7 +159,9 @@ void ShellBranches::end_pipeline(char next_operator) {
   const bool is_assigned_on_failure = is_assigned_ && list.is_assigned_on_earlier_failure;
   if (next_operator == ';') {
     is_assigned_ = is_assigned_on_success && is_assigned_on_failure;
-    return start_list();
+    start_list();
+    list.is_assigned_on_previous_success = is_assigned_on_success;
+    return;
   }
   const bool is_and = next_operator == '&';
   list.is_assigned_at_pipeline_start = is_assigned_ = is_and ? is_assigned_on_success : is_assigned_on_failure;

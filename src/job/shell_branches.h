@@ -22,7 +22,7 @@ class ShellBranches {
   // Takes each character of the script outside quotes, comments and subshells. It is the first of `text`.
   void scan_character(std::string_view before, std::string_view text);
   void add_assignment() { is_assigned_ = true; }
-  // Whether every path to the present position has an assignment.
+  // Whether every path to the present position has an assignment. That is also true if there is none, as after `exit`.
   bool is_assigned() const { return is_assigned_; }
 
  private:
@@ -35,6 +35,7 @@ class ShellBranches {
     bool is_assigned_on_earlier_success = true;  // On the paths that skip the present pipeline. True if there is none.
     bool is_assigned_on_earlier_failure = true;
     bool has_pipe = false;
+    bool is_assigned_on_previous_success = false;  // Of the list before this one.
   };
 
   struct Block {
@@ -44,6 +45,7 @@ class ShellBranches {
     bool is_assigned_in_all_branches = true;
     bool is_in_branch = false;
     bool has_default_branch = false;
+    bool is_condition_negated = false;  // By `until`.
     List list;
   };
 

@@ -31,6 +31,8 @@ class ShellScopes {
   bool is_always_assigned(bool is_escaped) const;
   // Whether the present position is in text that is passed on unexpanded, as to another shell.
   bool is_literal() const { return scopes_.back().is_literal; }
+  // Whether it is in a subshell whose failure does not stop the script, as in `echo "$(...)"`.
+  bool is_failure_ignored() const { return scopes_.back().is_failure_ignored; }
 
  private:
   enum class ScopeKind {
@@ -47,6 +49,7 @@ class ShellScopes {
     bool is_assigned = false;
     ShellBranches branches{};
     bool is_literal = false;
+    bool is_failure_ignored = false;
     bool is_assigned_for_program = false;  // By an enclosing command, for text that only its program expands.
     AssignmentKind command_assignment = AssignmentKind::kNone;
     std::string_view document_delimiter;  // Of a here-document that starts after this line.

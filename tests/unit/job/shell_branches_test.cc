@@ -85,5 +85,36 @@ TEST(ShellBranchesTest, AssignmentOnEveryPathIsNoUse) {
   }
 }
 
+TEST(ShellBranchesTest, FollowsExitsAndOutcomesOfConditions) {
+  for (const std::string script :
+       {"if a; then lane=1; else exit 1; fi; echo $lane", "if a; then exit; else lane=1; fi; echo $lane",
+        "case x in a) lane=1;; *) echo b; exit 1;; esac; echo $lane", "a && lane=1 || { b; exit 1; }; echo $lane",
+        "for x in y; do if a; then lane=1; else continue; fi; echo $lane; done",
+        "if a && lane=$(b); then echo $lane; fi", "while a && read lane\ndo echo $lane; done"})
+    EXPECT_EQ(find_use(script), VariableUse::kNone) << script;
+  for (const std::string script :
+       {"a || exit 1; echo $lane", "if a; then lane=1; else b || exit 1; fi; echo $lane",
+        "if a; then lane=1; else (exit 1); fi; echo $lane", "a && lane=1; case x in\nexit) b;; esac; echo $lane",
+        "if a || lane=1; then echo $lane; fi", "if a && lane=1; then b; else echo $lane; fi",
+        "if a && lane=1; then b; fi; echo $lane", "until a && lane=1; do echo $lane; done"})
+    EXPECT_EQ(find_use(script), VariableUse::kRequired) << script;
+  EXPECT_EQ(find_use("\"$@\"; exit\0sh\0-c\0echo $lane"s), VariableUse::kRequired);
+}
+
+TEST(ShellBranchesTest, ExpansionWhoseFailureIsIgnoredIsUse) {
+  const auto find_use_after = [](const std::string& assignment, const std::string& line) {
+    return find_variable_use("bash\0-euo\0pipefail\0-c\0"s + assignment + "\n" + line + '\0', "lane");
+  };
+  for (const std::string line : {"echo \"$(echo \"$lane\" | a)\"", "echo `a $lane`", "a < <(echo $lane)",
+                                 "export x=$(a $lane)", "if echo $lane | a; then b; fi", "if a | b $lane; then c; fi",
+                                 "echo $lane | a || b", "if (a $lane); then b; fi"}) {
+    EXPECT_EQ(find_use_after("a && lane=1", line), VariableUse::kRequired) << line;
+    EXPECT_EQ(find_use_after("lane=1", line), VariableUse::kNone) << line;
+  }
+  for (const std::string line : {"x=$(a $lane)", "x=\"$(a $lane | b)\"", "(a $lane)", "a $lane | b", "a $lane || b | c",
+                                 "if [ $lane = 1 ]; then a $lane | b; fi", "echo $(($lane + 1))", "echo $(a) $lane"})
+    EXPECT_EQ(find_use_after("a && lane=1", line), VariableUse::kNone) << line;
+}
+
 }  // namespace
 }  // namespace handoff
