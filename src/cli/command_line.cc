@@ -244,7 +244,7 @@ class CommandLine {
                                    const std::string& description) {
     const auto store_names = [this, option, choice](const std::vector<std::string>& names) {
       for (const std::string& name : names) {
-        if (name.find('=') != std::string::npos)
+        if (name.find('=') != std::string::npos && !name.starts_with('/'))
           throw CLI::ValidationError(option, name + " is not a name or a pattern");
         if (!name.empty() && job_.variable_choices.try_emplace(name, choice).first->second != choice)
           throw CLI::ValidationError(name + " is in both --ignore-env and --rerun-env");

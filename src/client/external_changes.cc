@@ -1,5 +1,6 @@
 #include "client/external_changes.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -34,7 +35,8 @@ class OwnChangeFinder {
     const auto add_path = [&](std::string_view variable, std::string_view path, bool is_column) {
       const uint64_t revision = path.starts_with('/') ? get_revision(path) : 0;
       if (revision <= latest.revision) return;
-      const VariableChoice choice = is_column ? find_column_choice(task, variable) : find_choice(variable);
+      const VariableChoice choice =
+          is_column ? find_column_choice(task, variable) : find_choice(format_choice_name(variable));
       if (choice == VariableChoice::kIgnore) return;
       latest = {revision, variable, path, is_column, is_directory(path), oversized_paths_.contains(path)};
       latest.has_appeared = revision == kAppearanceRevision;
@@ -108,6 +110,10 @@ void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::s
 }
 
 }  // namespace
+
+std::string format_choice_name(std::string_view variable) {
+  return variable.starts_with('/') ? absl::StrReplaceAll(std::string(variable), {{",", "%2C"}}) : std::string(variable);
+}
 
 std::string ExternalChange::format_text() const {
   if (path.empty()) return fmt::format("the letter case of column {} has changed", variable);

@@ -28,6 +28,9 @@ struct ExternalChange {
   std::string format_text() const;
 };
 
+// Returns the name of ExternalChange::variable in --ignore-env and --rerun-env, where a comma separates names.
+std::string format_choice_name(std::string_view variable);
+
 // By path, the ExternalChange::revision of each external file that has changed.
 using ExternalRevisions = absl::flat_hash_map<std::string, uint64_t>;
 

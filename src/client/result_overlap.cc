@@ -80,22 +80,47 @@ std::string read_source_content(const fs::path& path) {
   return content.ok() ? format_source_content(*content) : "";
 }
 
-// Returns the files of `result_paths` that have the size of a source, and the directories that are or contain one of
-// them and have the name of a missing source. Reading all others would take as long as a resume.
-std::set<fs::path> list_possible_sources(const fs::path& directory, const std::set<std::string_view>& result_paths,
-                                         const JobSources& sources) {
-  std::set<std::string> directory_names;
+// Returns the names of the source directories that are no longer at their paths, with those paths.
+std::map<std::string, std::string> list_missing_directories(const JobSources& sources) {
+  std::map<std::string, std::string> paths_by_name;
   for (const auto& [content, source] : sources.paths_by_content) {
-    if (content.starts_with('d') && !has_entry(source)) directory_names.insert(fs::path(source).filename());
+    if (std::error_code error; content.starts_with('d') && !fs::exists(source, error))
+      paths_by_name.emplace(fs::path(source).filename(), source);
   }
+  return paths_by_name;
+}
+
+// Fails if one of `unrecorded_paths` lies in a directory that has the name of a missing source directory.
+absl::Status check_directory_names(const fs::path& directory, const std::set<std::string_view>& unrecorded_paths,
+                                   const JobSources& sources) {
+  const std::map<std::string, std::string> missing_directories = list_missing_directories(sources);
+  for (std::string_view path : unrecorded_paths) {
+    while (remove_last_component(path)) {
+      const auto source = missing_directories.find(fs::path(path).filename());
+      if (source != missing_directories.end()) return describe_moved_source(directory / path, source->second);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Returns the files of `result_paths` that have the size of a source. If a source directory is missing, also returns
+// the directories that are or contain one of them and have its name, or contain one of `unrecorded_paths`. Reading all
+// others would take as long as a resume.
+std::set<fs::path> list_possible_sources(const fs::path& directory, const std::set<std::string_view>& result_paths,
+                                         const std::set<std::string_view>& unrecorded_paths,
+                                         const JobSources& sources) {
+  const std::map<std::string, std::string> missing_directories = list_missing_directories(sources);
   std::set<fs::path> paths;
   for (std::string_view path : result_paths) {
     std::error_code error;
     const std::string prefix = fmt::format("f{}:", fs::file_size(directory / path, error));
     const auto source = sources.paths_by_content.lower_bound(prefix);
     if (source != sources.paths_by_content.end() && source->first.starts_with(prefix)) paths.insert(directory / path);
+    const bool may_be_renamed = !missing_directories.empty() && unrecorded_paths.contains(path);
     do {
-      if (directory_names.contains(fs::path(path).filename())) paths.insert(directory / path);
+      if (missing_directories.contains(fs::path(path).filename()) ||
+          (may_be_renamed && is_real_directory(directory / path)))
+        paths.insert(directory / path);
     } while (remove_last_component(path));
   }
   return paths;
@@ -138,8 +163,9 @@ absl::Status check_moved_sources(const fs::path& directory, const Manifest& mani
   }
   HANDOFF_RETURN_IF_ERROR(check_source_suffixes(directory, existing_paths, sources.paths));
   HANDOFF_RETURN_IF_ERROR(check_source_suffixes(directory, unrecorded_paths, sources.external_paths));
+  HANDOFF_RETURN_IF_ERROR(check_directory_names(directory, unrecorded_paths, sources));
   std::set<std::string> compared_contents;
-  for (const fs::path& path : list_possible_sources(directory, existing_paths, sources)) {
+  for (const fs::path& path : list_possible_sources(directory, existing_paths, unrecorded_paths, sources)) {
     const std::string content = read_source_content(path);
     if (!compared_contents.insert(content).second) continue;
     // A result may be a copy of a source that is still in place.

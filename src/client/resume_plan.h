@@ -19,7 +19,7 @@ struct ChangedFile {
   bool lacks_choice = false;
 
   explicit ChangedFile(const ExternalChange& change)
-      : variable(change.path.empty() ? "" : change.variable),
+      : variable(change.path.empty() ? "" : format_choice_name(change.variable)),
         description(change.format_text()),
         lacks_choice(change.lacks_choice) {}
   auto operator<=>(const ChangedFile&) const = default;

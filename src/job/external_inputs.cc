@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <climits>
 #include <deque>
 #include <filesystem>
 #include <mutex>
@@ -20,6 +21,7 @@
 #include "job/names.h"
 #include "job/sample_sheet.h"
 #include "job/shell_branches.h"
+#include "job/variable_use.h"
 #include "protocol/exempt_variables.h"
 
 namespace handoff {
@@ -27,7 +29,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using namespace std::string_view_literals;
+
 constexpr size_t kStatThreadCount = 8;
+constexpr std::string_view kWordDelimiters = "\0\t\n \"'`;&|()<>"sv;
+// These may end a path, as in /a,/b, or be part of it, as in /data/year=2026.
+constexpr std::string_view kValueDelimiters = "=,:";
 
 // Never 0.
 int64_t hash_state(std::string_view text) { return static_cast<int64_t>(hash_bytes(text).low | 1); }
@@ -130,6 +137,26 @@ void read_command_file_state(const std::string& path, absl::FunctionRef<const Pa
   if (file->size_bytes == 0 && file->modified_at_ns != 0) file->modified_at_ns = 1;
 }
 
+bool is_in(char character, std::string_view characters) { return characters.find(character) != characters.npos; }
+
+// Whether `before` ends with a delimiter, or with the operator of a default value, as in ${NAME:-.
+bool may_precede_path(std::string_view before) {
+  if (before.empty() || is_in(before.back(), kWordDelimiters) || is_in(before.back(), kValueDelimiters)) return true;
+  if (!is_in(before.back(), "-+")) return false;
+  before.remove_suffix(before.ends_with(":-") || before.ends_with(":+") ? 2 : 1);
+  while (!before.empty() && is_word_character(before.back())) before.remove_suffix(1);
+  return before.ends_with("${");
+}
+
+// The character > is no redirection in `grep '>' PATH`, in an arrow, or as an element of a list.
+bool precedes_written_path(std::string_view before) {
+  if (before.ends_with('"') || before.ends_with('\'')) before.remove_suffix(1);
+  before = before.substr(0, before.find_last_not_of("\t ") + 1);
+  if (before.ends_with('>')) return !before.ends_with("->") && !before.ends_with("=>") && !before.ends_with("\\>");
+  if (before.ends_with('\0')) before.remove_suffix(1);
+  return ends_with_word(before, "tee") || ends_with_word(before, "tee -a") || ends_with_word(before, "touch");
+}
+
 StringId append_string(std::string_view text, GraphData* data) {
   data->string_bytes += text;
   data->string_offsets.push_back(data->string_bytes.size());
@@ -154,12 +181,8 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
     });
   }
   const size_t first_command_index = files.size() + other_paths.size();
-  absl::flat_hash_set<StringId> commands;
-  for (const TaskTemplate& source : data->templates) {
-    if (!commands.insert(source.arguments).second) continue;
-    for (const std::string_view path : list_command_paths(data->get_string(source.arguments))) {
-      if (known_paths.insert(path).second) other_paths.emplace_back(path);
-    }
+  for (const std::string_view path : list_command_paths(*data)) {
+    if (known_paths.insert(path).second) other_paths.emplace_back(path);
   }
   if (known_paths.empty()) return files;
   std::once_flag has_result_paths;
@@ -216,24 +239,33 @@ void for_each_environment_path(std::string_view environment,
 }
 
 std::set<std::string_view> list_command_paths(std::string_view arguments) {
-  using namespace std::string_view_literals;
-  constexpr std::string_view kDelimiters = "\0\t\n \"'`;&|()<>=,:"sv;
   std::set<std::string_view> paths;
   std::set<std::string_view> written_paths;
-  for (size_t start = 0, end = 0; (start = arguments.find('/', end)) != arguments.npos;) {
-    end = std::min(arguments.find_first_of(kDelimiters, start), arguments.size());
-    const std::string_view path = arguments.substr(start, end - start);
-    if ((start > 0 && kDelimiters.find(arguments[start - 1]) == kDelimiters.npos) ||
-        path.find_first_of("$*?[{\\") != path.npos || path.starts_with("//") || path.starts_with("/proc/") ||
-        path.starts_with("/sys/") || path.starts_with("/dev/"))
+  for (size_t start = 0; (start = arguments.find('/', start)) != arguments.npos; ++start) {
+    const std::string_view before = arguments.substr(0, start);
+    if (!may_precede_path(before)) continue;
+    const std::string_view text = arguments.substr(start, PATH_MAX);
+    if (text.starts_with("//") || text.starts_with("/proc/") || text.starts_with("/sys/") || text.starts_with("/dev/"))
       continue;
-    std::string_view before = arguments.substr(0, start);
-    before = before.substr(0, before.find_last_not_of("\0\t \"'"sv) + 1);
-    const bool is_written = before.ends_with('>') || ends_with_word(before, "tee") ||
-                            ends_with_word(before, "tee -a") || ends_with_word(before, "touch");
-    (is_written ? written_paths : paths).insert(path);
+    std::set<std::string_view>& target = precedes_written_path(before) ? written_paths : paths;
+    for (size_t end = 1; end <= text.size(); ++end) {
+      const char next = end == text.size() ? '\0' : text[end];
+      if (is_in(next, "$*?[{\\")) break;
+      if (!is_in(next, kWordDelimiters) && !is_in(next, kValueDelimiters) && next != '}') continue;
+      target.insert(text.substr(0, end));
+      if (!is_in(next, kValueDelimiters) || text.substr(end + 1).starts_with('/')) break;
+    }
   }
   for (const std::string_view path : written_paths) paths.erase(path);
+  return paths;
+}
+
+std::set<std::string_view> list_command_paths(const GraphData& data) {
+  std::set<std::string_view> paths;
+  absl::flat_hash_set<StringId> commands;
+  for (const TaskTemplate& source : data.templates) {
+    if (commands.insert(source.arguments).second) paths.merge(list_command_paths(data.get_string(source.arguments)));
+  }
   return paths;
 }
 
@@ -249,13 +281,14 @@ std::string format_source_content(const ObjectContent& content) {
 void append_source_path(const std::string& path, const std::optional<ObjectContent>& content, GraphData* data) {
   std::error_code error;
   if (!fs::exists(path, error)) return;
+  const auto append_location = [&](const fs::path& location) {
+    append_element(location.native(), &data->source_paths);
+    if (content && content->size_bytes > 0) append_element(format_source_content(*content), &data->source_paths);
+  };
   // The directories through which `path` leads may be gone later. A link itself is a source too.
-  const fs::path location =
-      fs::is_symlink(path, error)
-          ? fs::canonical(fs::absolute(path, error).parent_path(), error) / fs::path(path).filename()
-          : fs::canonical(path, error);
-  append_element(location.native(), &data->source_paths);
-  if (content && content->size_bytes > 0) append_element(format_source_content(*content), &data->source_paths);
+  if (fs::is_symlink(path, error))
+    append_location(fs::canonical(fs::absolute(path, error).parent_path(), error) / fs::path(path).filename());
+  if (const fs::path target = fs::canonical(path, error); !error) append_location(target);
 }
 
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data) {

@@ -31,8 +31,11 @@ void for_each_environment_path(std::string_view environment,
                                absl::FunctionRef<void(std::string_view, std::string_view)> function);
 
 // Returns the words of the list `arguments` that are literal absolute paths, without those that it redirects to or
-// passes to `tee` or `touch`, and those of the kernel's file systems.
+// passes to `tee` or `touch`, and those of the kernel's file systems. A word with `=`, `,` or `:` gives each
+// path that it may mean.
 std::set<std::string_view> list_command_paths(std::string_view arguments);
+// Does that for every command of `data`.
+std::set<std::string_view> list_command_paths(const GraphData& data);
 
 // Sets `data->external_files` to the spelling of each column, to each absolute path that is a value of a task, to each
 // regular file and directory whose absolute path is a value of its `env`, and to each regular file of
@@ -41,7 +44,7 @@ std::set<std::string_view> list_command_paths(std::string_view arguments);
 void add_external_inputs(const std::string& results_directory, GraphData* data);
 
 // Adds the absolute form of `path` to `data->source_paths`, unless it names nothing, as for a job from a string.
-// `content` identifies the source after a move.
+// For a symbolic link, also adds its target. `content` identifies the source after a move.
 void append_source_path(const std::string& path, const std::optional<ObjectContent>& content, GraphData* data);
 
 // Returns the element of GraphData::source_paths that follows the path of a source with `content`. It is not absolute.

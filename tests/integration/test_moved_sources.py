@@ -63,3 +63,31 @@ def test_file_that_only_resembles_a_source_is_replaced(cluster, results, is_sour
         path.unlink()
     cluster.run("collect", 1, "--results", results, "--overwrite")
     assert read_tree(results) == {"t/x": "new\n"}
+
+
+@pytest.mark.parametrize("change", ["linked", "extended", "renamed"])
+def test_source_directory_that_was_moved_and_changed_is_kept(cluster, results, change):
+    project = cluster.directory / "project"
+    directory = project / ("reads" if change == "renamed" else "t")
+    directory.mkdir(parents=True)
+    (directory / "x").write_text("source\n")
+    link = cluster.directory / "current"
+    link.symlink_to(directory)
+    cluster.run("submit", cluster.write_job(f'files.input = "{link if change == "linked" else directory}"' + READER))
+    if change != "renamed":
+        (directory / "x.fai").write_text("index\n")
+    directory.rename(project / "t")
+    project.rename(results)
+    assert "new location of" in cluster.run("collect", 1, "--results", results, "--overwrite", exit_code=2).stderr
+    assert (results / "t/x").read_text() == "source\n"
+    (results / "t").rename(results / "kept")
+    cluster.run("collect", 1, "--results", results, "--overwrite")
+    assert (results / "t/x").read_text() == "new\n"
+
+
+def test_other_directory_is_overwritten_after_a_source_directory_was_deleted(cluster, results):
+    shutil.rmtree(submit_project(cluster, "directory", "reads/x").parent)
+    (results / "t").mkdir(parents=True)
+    (results / "t/x").write_text("old\n")
+    cluster.run("collect", 1, "--results", results, "--overwrite")
+    assert read_tree(results) == {"t/x": "new\n"}

@@ -52,3 +52,18 @@ def test_files_that_the_job_writes_are_no_change(cluster, results, tmp_path):
     resume(cluster, job, results)
     (results / "split/x").touch()
     assert " and 0 remain" in resume(cluster, job, results)
+
+
+@pytest.mark.parametrize(("option", "expected_text"), [("--rerun-env", "resequenced"), ("--ignore-env", "old")])
+def test_changed_file_with_delimiters_in_its_path_needs_a_choice(cluster, results, tmp_path, option, expected_text):
+    reads = tmp_path / "year=2026" / "12:00,a"
+    name = str(reads).replace(",", "%2C")
+    reads.parent.mkdir()
+    reads.write_text("old")
+    job = cluster.write_job([make_task("split", f'cp "${{READS:-{reads}}}" out/x')])
+    resume(cluster, job, results)
+    reads.write_text("resequenced")
+    assert f"{option} {name} " in resume(cluster, job, results, exit_code=2)
+    resume(cluster, job, results, option, name)
+    assert read_tree(results) == {"split/x": expected_text}
+    check_nothing_remains(cluster, job, results)
