@@ -176,6 +176,20 @@ absl::Status check_moved_sources(const fs::path& directory, const Manifest& mani
   return absl::OkStatus();
 }
 
+absl::Status check_command_sources(const fs::path& directory, const Manifest& manifest, const JobGraph& graph) {
+  std::vector<std::string> source_paths;
+  for (const std::string_view path : list_command_paths(graph.get_data())) {
+    if (std::error_code error; fs::is_regular_file(path, error)) source_paths.emplace_back(path);
+  }
+  std::vector<std::string> unrecorded_paths;
+  for (ObjectIndex object = 0; object < graph.get_object_count() && !source_paths.empty(); ++object) {
+    if (!graph.is_result(object)) continue;
+    std::string path = graph.get_object_name(object);
+    if (!manifest.results.contains(path) && has_entry(directory / path)) unrecorded_paths.push_back(std::move(path));
+  }
+  return check_sources(directory, unrecorded_paths, source_paths);
+}
+
 absl::Status check_result_overlap(const fs::path& directory, const Manifest& manifest, const std::string& path) {
   for (std::string_view ancestor = path; remove_last_component(ancestor);) {
     if (!manifest.results.contains(absl::string_view(ancestor.data(), ancestor.size())) ||

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/manifest.h"
+#include "job/job_graph.h"
 
 namespace handoff {
 
@@ -42,6 +43,11 @@ absl::Status check_result_paths(const std::filesystem::path& directory, const Ma
 // project: it has the source's content, or the end of its path.
 absl::Status check_moved_sources(const std::filesystem::path& directory, const Manifest& manifest,
                                  const std::vector<std::string>& result_paths, const JobSources& sources);
+
+// Returns kAlreadyExists if a command of `graph` reads a file at a result path that `manifest` has no record of. The
+// external files of `graph` lack such a file.
+absl::Status check_command_sources(const std::filesystem::path& directory, const Manifest& manifest,
+                                   const JobGraph& graph);
 
 absl::Status describe_overwritten_source(std::string_view result_path, std::string_view source);
 

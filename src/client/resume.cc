@@ -11,6 +11,7 @@
 #include "client/definition_log.h"
 #include "client/named_results.h"
 #include "client/result_directory.h"
+#include "client/result_overlap.h"
 #include "client/result_times.h"
 #include "client/unselected_results.h"
 #include "job/resumed_graph.h"
@@ -109,6 +110,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                                        Manifest* manifest, const ResumeOptions& options) {
   const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
   HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, manifest));
+  if (options.reads_results) HANDOFF_RETURN_IF_ERROR(check_command_sources(results_directory, *manifest, *job.graph));
   const ResumePlan plan(graph, *manifest, results_directory, options, job.is_selected);
   if (options.reads_results)
     HANDOFF_RETURN_IF_ERROR(check_named_results(*job.graph, plan.get_skipped_tasks(), *manifest, results_directory));
