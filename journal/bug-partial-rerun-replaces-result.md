@@ -16,3 +16,6 @@
 - **Tests:** `tests/integration/test_resume_optional_inputs.py`.
 - **Cost:** To get a partial result in place of a complete one, the user must move the complete one away. Jobs that an earlier
   release has submitted keep the old behavior.
+- **Open:** `partial_result_meets_complete_sibling`, found by another tester (a model). Only the ancestors of the intact result are
+  protected, and not the other ancestors of its readers. By reasoning, protecting those too would make the optional inputs of every task
+  that reads a kept result required, which is the usual resume of a cohort. A fix has to compare the samples on both paths. It was not tried.
