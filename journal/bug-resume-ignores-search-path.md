@@ -16,6 +16,9 @@ does so every 250 ms in a thread of its own, and reports a change. The jobs of i
 started its program before the switch. Giving tasks the resolved paths instead would break them once the old version is deleted. A resume
 within those 250 ms still sees the earlier target; closing that gap would make each resume wait for every worker.
 
+That check at first reported every difference, so a tester, which is a model, outdated a whole job by removing an unused directory for 1 s.
+Now only a directory whose real path replaces another one causes a report. One that appears or disappears counts from the worker's next start.
+
 **Cost.** A resume from a shell with another `PATH` exits with code 2 once, until `--ignore-env PATH` or `--rerun-env PATH`.
 
 **Test.** `tests/integration/test_resume_search_path.py`, `test_switched_search_path.py` and `ComparesSearchPathsUnlessRecordLacksThem`.

@@ -8,8 +8,8 @@
 
 namespace handoff::worker {
 
-// Posts EnvironmentChanged after each change from `environment`, which is Config.environment. It has a thread of its
-// own, because those directories may be on a slow network file system.
+// Posts EnvironmentChanged after each such change from `environment`, which is Config.environment. It has a thread of
+// its own, because those directories may be on a slow network file system.
 std::jthread start_environment_monitor(EventLoop& loop, std::string environment);
 
 }  // namespace handoff::worker

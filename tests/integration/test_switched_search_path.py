@@ -39,3 +39,16 @@ def test_resume_notices_a_switched_link(start_cluster, tmp_path, results, is_tas
     assert "changed in PATH." in cluster.run("run", job, "--results", results, "--resume", exit_code=2).stderr
     cluster.run("run", job, "--results", results, "--resume", "--rerun-env", "PATH")
     assert read_tree(results) == {"call/x": "2\n"}
+
+
+def test_missing_directory_outdates_no_result(start_cluster, tmp_path, results):
+    (tmp_path / "unused").mkdir()
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["env", f"PATH={os.environ['PATH']}:{tmp_path}/unused:{tmp_path}/new"]
+    cluster.start_worker()
+    # A shorter outage than intended can only hide the bug.
+    command = f"touch out/x; cd {tmp_path}; rmdir unused; sleep 1; mkdir unused new; sleep 1"
+    (tmp_path / "t.sh").write_text(command)
+    job = cluster.write_job(make_tasks({"t": f"bash -e {tmp_path}/t.sh"}))
+    cluster.run("run", job, "--results", results)
+    cluster.run("run", job, "--results", results, "--resume")
