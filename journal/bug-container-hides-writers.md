@@ -41,7 +41,7 @@ A tester, which is a model, found the first. The others are from reviews by mode
 | With the machine's `/proc`, a failed writer was saved | The ids of `/proc` were not those of `wait4`, so the reaper inspected nothing | It translates them with `NSpid` |
 | The same without `/proc`, or after `>&-` | An orphan without a visible stdout passed for one that was exiting with the command | It must also have lost its address space |
 | The same with a read-only `.handoff` | The failed write of the record was ignored | The reaper tells the shell through its pipe, which fails the command |
-| Any reader of a pipe passed for the `grep` that the command named | The reaper did not look at programs | The orphan's tree must run `grep` and nothing else, as outside |
+| Any reader of a pipe passed for the `grep` that the command named | The reaper did not look at programs | After the first second, the orphan's tree must have run `grep`. Forbidding other programs too failed `>(tee log \| grep ...)`, as a tester found |
 
 **Cost.** Without `/proc` or a writable `.handoff`, the exit code of a `<(...)` or a `grep` that outlives the command fails the task.
 
@@ -65,6 +65,11 @@ at once for a process that has an output open, and code 137 of its shell after 2
 The first version looked only at the end of the arguments. A tester, which is a model, had the script inserted into
 `["tool", "--shell", "bash", "-c", "4"]` and `["xargs", "-I@", "sh", "-c", ...]`. Now the graph and the TaskSpec have the wrapper's length,
 so the command's first word is known, also after a `wrapper` list. The digest of a job's definition leaves it out, which keeps the claims of 0.4.0 valid.
+
+A tester, which is a model, found that a wrapper which joins its arguments into shell text then broke `["bash", "call.sh"]`. A list now
+gets no shell if the wrapper starts with `ssh`, or has `$*` without `$@`. A script that joins them cannot be recognized
+(`joining_wrapper_breaks_shell_list`). That fails with code 2, whereas no shell would deliver truncated outputs. By reasoning, a script that
+also works as joined text is unsafe: its second line would run outside a container that the wrapper puts before `$*`.
 
 **What stays open, because no rule can be right.** `["sort", "in/x"]` is a program after `bwrap ...`, and the arguments of a tool after
 `bwrap ... samtools` or `docker run IMAGE` with an entry point. A word that is inserted for the first breaks the second, and a search in `PATH`

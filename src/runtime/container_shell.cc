@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <span>
 #include <string_view>
 
 #include "base/file.h"
@@ -113,17 +114,28 @@ std::string format_bash_search_script() {
          R"sh(shift 6; exec "$@")sh";
 }
 
+// Whether a word of `wrapper` shows that it joins its arguments into shell text, which would break the inserted script.
+bool joins_arguments(std::span<const char* const> wrapper) {
+  // The text of a string is the last word but one, as in job_keys.cc.
+  const bool is_string = wrapper.size() > 1 && std::string_view(wrapper.back()) == "wrapper";
+  const std::string_view start = wrapper[is_string ? wrapper.size() - 2 : 0];
+  if (std::filesystem::path(start.substr(0, start.find(' '))).filename() == "ssh") return true;
+  return std::ranges::any_of(
+      wrapper, [](std::string_view word) { return word.find("$*") != word.npos && word.find("$@") == word.npos; });
+}
+
 // Returns the index of the command's first word if that is bash or sh, as for every `command` string. Nothing is
 // inserted before any other list, because that may be the arguments of a tool or of an image's entry point.
 std::optional<size_t> find_shell_index(const std::vector<const char*>& arguments, size_t wrapper_length) {
-  if (wrapper_length == 0) {
-    // In the graph of an earlier release, only the words that job_keys.cc puts before a string show its start.
+  if (wrapper_length >= arguments.size()) return std::nullopt;
+  if (wrapper_length == 0 || joins_arguments({arguments.data(), wrapper_length})) {
+    // In the graph of an earlier release, only the words that job_keys.cc puts before a string show its start. After a
+    // wrapper that joins its arguments, the script makes a string fail, which would otherwise lose its quoting.
     constexpr auto kShellWords = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
     if (arguments.size() <= kShellWords.size() + 1) return std::nullopt;
     const size_t start = arguments.size() - kShellWords.size() - 1;
     return std::equal(kShellWords.begin(), kShellWords.end(), &arguments[start]) ? std::optional(start) : std::nullopt;
   }
-  if (wrapper_length >= arguments.size()) return std::nullopt;
   const std::filesystem::path program = std::filesystem::path(arguments[wrapper_length]).filename();
   return program == "bash" || program == "sh" ? std::optional(wrapper_length) : std::nullopt;
 }

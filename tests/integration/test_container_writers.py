@@ -9,7 +9,7 @@ from test_harmless_exit_codes import HELPER, LATE_READER, STARTED, WAITED_HELPER
 HOST_PROC_CONTAINER = CONTAINER.replace(" --proc /proc", "")
 # Unlike AFTER_EXIT, it opens no pipe, which could become the closed stdout.
 AFTER_CONTAINER_EXIT = "until [ -s .handoff/background ]; do sleep 0.1; done"
-FAILING_FILTER = "sh -c 'touch started; cat; exit 1'"
+FAILING_FILTER = "sh -c 'touch started; cat; sleep 3; exit 1'"
 
 
 @pytest.mark.parametrize(
@@ -43,6 +43,7 @@ def test_harmless_errors_fail_no_task(start_cluster, results, wrapper):
         "killed": f"(touch started; exec sleep 600) & {STARTED}; kill $!",
         "producer": f"head -1 <(echo 1; {AFTER_EXIT}; exit 3)",
         "grep": f"exec 2> >(: > started; grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
+        "grep-pipeline": f"exec 2> >(: > started; tee log | grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
     }
     commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
     cluster = start_cluster(worker_count=1, cpus=len(commands))
@@ -129,3 +130,19 @@ def test_container_waits_for_its_writer_if_the_wrapper_is_a_list(start_cluster, 
     cluster = start_cluster(worker_count=1)
     cluster.run("run", cluster.write_job(tasks), "--results", results)
     assert read_tree(results) == {"t/x": "a\nb\n"}
+
+
+def test_wrapper_that_joins_its_arguments_runs_a_shell_list(start_cluster, tmp_path, results):
+    (tmp_path / "ssh").write_text('#!/bin/sh\nshift; exec sh -c "$*"\n')
+    (tmp_path / "ssh").chmod(0o755)
+    (tmp_path / "write.sh").write_text("echo a > out/x\n")
+    wrappers = {
+        "eval": ["bash", "-c", 'eval "$*"', "bash"],
+        "ssh-list": [str(tmp_path / "ssh"), "host"],
+        "ssh-string": f"{tmp_path}/ssh host",
+    }
+    command = ["bash", str(tmp_path / "write.sh")]
+    tasks = [make_tasks({name: command}, wrapper=wrapper)[0] for name, wrapper in wrappers.items()]
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    assert read_tree(results) == {f"{name}/x": "a\n" for name in wrappers}

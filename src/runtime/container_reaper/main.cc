@@ -161,28 +161,14 @@ bool visit_children(long process, const Function& function) {
   return true;
 }
 
-// Sets `runs_grep` or `runs_other_program`, unless the process is a subshell.
-void inspect_program(long process, bool reads_pipe, OrphanRecord& record) {
-  constexpr int kFieldCountBeforeFlags = 7;  // From the name on.
-  constexpr long kForkWithoutExecFlag = 0x40;
-  Text text;
-  load_file(append_process_directory(text, process).append_text("/stat"));
-  if (text.size == 0) return;
-  const char* next = text.bytes + text.size;
-  while (*next != ')') --next;
-  for (int count = 0; count < kFieldCountBeforeFlags; ++next) count += *next == ' ';
-  if ((parse_number(next) & kForkWithoutExecFlag) != 0) return;
-  // The name follows the flag, because execve(2) changes it slightly later.
-  text.set_size(0);
-  load_file(append_process_directory(text, process).append_text("/comm"));
-  if (text.size == 0) return;
-  const bool is_grep = text.has_prefix("grep\n") || text.has_prefix("egrep\n") || text.has_prefix("fgrep\n");
-  record.runs_grep |= is_grep && reads_pipe;
-  record.runs_other_program |= !is_grep;
+bool is_grep(long process) {
+  Text name;
+  load_file(append_process_directory(name, process).append_text("/comm"));
+  return name.has_prefix("grep\n") || name.has_prefix("egrep\n") || name.has_prefix("fgrep\n");
 }
 
 void inspect_tree(long process, const Text& output_directory, bool reads_pipe, int depth, OrphanRecord& record) {
-  inspect_program(process, reads_pipe, record);
+  record.runs_grep |= reads_pipe && is_grep(process);
   for (int descriptor = 1; descriptor <= kLastInspectedDescriptor; ++descriptor) {
     Text target;
     if (descriptor != 2) read_descriptor_target(process, descriptor, target);

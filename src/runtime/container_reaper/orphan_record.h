@@ -21,10 +21,9 @@ struct OrphanRecord {
   int32_t wait_status = 0;
   int64_t delay_ms = 0;         // From the command's exit to its own.
   int64_t command_exit_ns = 0;  // On CLOCK_REALTIME, like the times of files.
-  // The next three are from samples of the process and its descendants meanwhile.
-  uint8_t writes_output = 0;       // One had a file of out/ open, other than as its stderr, or there is no /proc.
-  uint8_t runs_grep = 0;           // One had executed grep, and the process had a pipe as its stdin.
-  uint8_t runs_other_program = 0;  // One had executed another program.
+  // The next two are from samples of the process and its descendants meanwhile.
+  uint8_t writes_output = 0;  // One had a file of out/ open, other than as its stderr, or there is no /proc.
+  uint8_t runs_grep = 0;      // One had executed grep, and the process had a pipe as its stdin.
   // The rest is from the time of the command's exit.
   uint8_t was_exiting = 0;        // So it has not outlived the command.
   uint8_t feeds_unread_pipe = 0;  // Its stdout is a pipe that is neither a log nor, then or later, an orphan's stdin.
