@@ -19,9 +19,22 @@ The thread stops reading while the tasks are paused, so a blocked writer stays b
 A failed write to a log is an error of the worker. A process whose stdout is that pipe does not count as a `<(...)`.
 
 The second attempt at first had pipes for both logs. So `echo done > /dev/stderr` let Node.js truncate its stdout, which 0.4.0 had delivered
-whole. Now only a reopened log becomes a pipe. If that pipe has `O_NONBLOCK` and one read finds it half full, a write may have been
-rejected, and the task fails with a message that names `>&2`. The flag is sampled at each read, so a writer that clears it first is missed:
-at a load average of 100, that was 5 of 20 tasks in which Node.js wrote 1 MB to the reopened stderr and exited at once.
+whole. Now only a reopened log becomes a pipe. If a write to it may have been rejected, the task fails with a message that names `>&2`.
+
+The first rule was that the pipe had ever had `O_NONBLOCK` and had ever been half full. A tester, which is a model, broke it from both
+sides. `node ... > /dev/stderr` sets the flag on a description that the worker cannot see, and lost all but 64 kB. And one line of Node.js
+before a blocking `cat` failed a complete log. Linux reports no rejected write, so by reasoning no rule is exact:
+
+| Option | Outcome |
+|---|---|
+| No pipe, and keep the file | The original bug |
+| No pipe, and fail the task | Refuses `echo done > /dev/stderr` and `tool -o /dev/stdout` |
+| Fail whenever the pipe was full | A blocking writer of a large log fails by chance, with any size of pipe |
+| **Fail if it was full, and either nonblocking at that read or the log is shorter than the previous attempt's** | Chosen |
+
+A file rejects no write, so its size is a lower bound of the complete log, and is what 0.4.0 delivered. A tolerance of 1/64 allows for
+printed durations. A smaller loss can be missed, as can one whose text the first attempt had erased too. A complete log that fills the pipe
+and is shorter by more fails the task.
 
 A file lease could block the `open` while the worker saves the text. By reasoning it fails too: no new lease is granted while the second
 description is open, so the next `> /dev/stderr` would erase text unnoticed.

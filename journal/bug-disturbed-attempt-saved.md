@@ -56,7 +56,8 @@ success would only narrow the gap, at the price of its length for every task. `s
 
 Below 1 GiB of free space, a failure that prints "No space left on device" is believed, because a tool may have deleted its partial output
 between two samples, and a refused `fallocate` fills nothing. A tester, which is a model, had `echo 1 > /dev/full` take 13 attempts. The
-message does not name the device, so it now counts only until the task has had an error of a worker. From then on, a sample must have found the
-file system full.
+message does not name the device. `other_full_device_is_taken_for_full_disk` shows it, and it stays open.
 
-**Cost.** Such a task still runs once more than its retries allow, and suspends one worker. A second real shortage that no sample sees uses a retry.
+**What failed.** Believing the message only until the task had had an error of a worker. A tester, which is a model, then had `fallocate`
+fail on two small file systems, which failed a task that fitted a third. Repeated attempts are the lesser harm, so that was undone.
+The test is `test_refused_allocation_on_two_small_disks_uses_no_retry`.

@@ -9,7 +9,6 @@ namespace handoff::worker {
 namespace {
 
 // A command that reports ENOSPC may have removed its partial output, so it is believed below this much free space.
-// That holds only once for a task, because the message may concern another device.
 constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
 constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
 // A signal for all processes may reach a task before the supervisor. A failure waits this long for the latter, and
@@ -50,7 +49,6 @@ void DisturbanceCheck::check_exit(Sandbox& sandbox, bool has_terminated_process,
 void DisturbanceCheck::excuse_by_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit) const {
   const uint64_t free_bytes = free_space_.measure_bytes();
   const bool reports_no_space =
-      !sandbox.assign->follows_worker_error() &&
       exit.stderr_tail().find("No space left on device",
                               subtract_saturating(exit.stderr_tail().size(), kLogTailBytes)) != std::string::npos;
   if (!free_space_.was_full_since(std::min(sandbox.created_at_us, get_time_us() - kFullDiskMemoryUs)) &&

@@ -14,6 +14,8 @@ namespace handoff::worker {
 namespace {
 
 constexpr TimeUs kFrozenPollIntervalUs = 10 * kMillisecond;
+// Numbers such as durations make the sizes of two complete logs differ slightly.
+constexpr uint64_t kLogSizeToleranceDivisor = 64;
 
 // The file is closed after each call, because that is the event on which a DiskMeter measures it in a large sandbox.
 absl::Status append_to_log(const std::string& path, std::string_view bytes) {
@@ -31,8 +33,8 @@ absl::StatusOr<std::unique_ptr<LogRelay>> LogRelay::start(const Supervisor& supe
   std::array<int, 2> descriptors = command.log_descriptors.value_or(std::array{-1, -1});
   for (size_t index = 0; index < descriptors.size(); ++index) {
     if ((file_log_mask >> index & 1) != 0) continue;
-    Stream& stream =
-        relay->streams_.emplace_back(Stream{.path = index == 0 ? command.stdout_path : command.stderr_path});
+    Stream& stream = relay->streams_.emplace_back(
+        Stream{.log_index = index, .path = index == 0 ? command.stdout_path : command.stderr_path});
     HANDOFF_RETURN_IF_ERROR(append_to_log(stream.path, ""));
     int ends[2];
     if (::pipe2(ends, O_CLOEXEC) != 0) return make_errno_status(errno, "cannot create a pipe for keep_logs");
@@ -74,12 +76,19 @@ void LogRelay::relay_streams(const std::stop_token& stop_token) {
 
 void LogRelay::copy_pending_bytes(Stream& stream) {
   // The command shares the open file description of `writer`.
-  stream.was_nonblocking |= (::fcntl(stream.writer.get(), F_GETFL) & O_NONBLOCK) != 0;
+  const auto is_nonblocking = [&] { return (::fcntl(stream.writer.get(), F_GETFL) & O_NONBLOCK) != 0; };
+  const bool was_nonblocking = is_nonblocking();
+  pollfd request{stream.writer.get(), POLLOUT, 0};
+  const bool has_free_page = ::poll(&request, 1, 0) != 0;
   const size_t capacity_bytes = std::max(::fcntl(stream.reader.get(), F_GETPIPE_SZ), PIPE_BUF);
   const auto buffer = std::make_unique_for_overwrite<char[]>(capacity_bytes);
   const size_t size_bytes = std::max<ssize_t>(::read(stream.reader.get(), buffer.get(), capacity_bytes), 0);
-  // Each read empties the pipe, and any two adjacent pages of a full one hold more than a page of bytes.
-  stream.may_have_been_full |= size_bytes >= capacity_bytes / 2;
+  // The size covers a pipe that has become full after the poll.
+  const bool is_full = !has_free_page || size_bytes > capacity_bytes - capacity_bytes / 8;
+  stream.was_full |= is_full;
+  // With one sample, the flag could be that of a program before or after the one that has filled the pipe.
+  stream.was_full_and_nonblocking |= is_full && was_nonblocking && is_nonblocking();
+  stream.copied_bytes += size_bytes;
   if (size_bytes > 0 && status_.ok()) status_ = append_to_log(stream.path, {buffer.get(), size_bytes});
 }
 
@@ -96,9 +105,13 @@ absl::Status LogRelay::finish_logs() {
   return status_;
 }
 
-bool LogRelay::may_have_rejected_write() const {
-  return std::ranges::any_of(streams_,
-                             [](const Stream& stream) { return stream.was_nonblocking && stream.may_have_been_full; });
+bool LogRelay::may_have_rejected_write(absl::Span<const uint64_t> earlier_log_bytes) const {
+  return std::ranges::any_of(streams_, [&](const Stream& stream) {
+    const uint64_t earlier_bytes =
+        stream.log_index < earlier_log_bytes.size() ? earlier_log_bytes[stream.log_index] : 0;
+    const bool is_shorter = stream.copied_bytes < earlier_bytes - earlier_bytes / kLogSizeToleranceDivisor;
+    return stream.was_full_and_nonblocking || (stream.was_full && is_shorter);
+  });
 }
 
 }  // namespace handoff::worker

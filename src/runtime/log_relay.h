@@ -2,6 +2,8 @@
 // truncate them with `> /dev/stderr`. See journal/bug-dev-stderr-truncates-logs.md.
 #pragma once
 
+#include <absl/types/span.h>
+
 #include <memory>
 #include <set>
 #include <string>
@@ -28,16 +30,19 @@ class LogRelay {
   // Copies the rest, once the command's processes are gone. Returns the first error, from which on the logs lack bytes.
   absl::Status finish_logs();
 
-  // Whether a pipe with O_NONBLOCK may have been full, so that a write has failed. Only after finish_logs.
-  bool may_have_rejected_write() const;
+  // Whether a full pipe may have rejected a write: it had O_NONBLOCK then, or its log is shorter than in an earlier
+  // attempt. `earlier_log_bytes` is that of pb::Assign. Only after finish_logs.
+  bool may_have_rejected_write(absl::Span<const uint64_t> earlier_log_bytes) const;
 
  private:
   struct Stream {
+    size_t log_index = 0;  // 0 for stdout, and 1 for stderr.
     std::string path;
     FileDescriptor reader;
     FileDescriptor writer;
-    bool was_nonblocking = false;
-    bool may_have_been_full = false;
+    uint64_t copied_bytes = 0;
+    bool was_full = false;
+    bool was_full_and_nonblocking = false;
   };
 
   explicit LogRelay(const Supervisor& supervisor) : supervisor_(supervisor) {}

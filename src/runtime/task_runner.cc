@@ -25,8 +25,9 @@ constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr int kTimeoutProgramExitCode = 124;  // Of timeout(1).
 constexpr size_t kSuccessTailBytes = 1 << 10;
 constexpr char kFullLogPipeMessage[] =
-    "a kept log may be incomplete: it is a pipe, and a program has filled it without blocking, as Node.js does. With "
-    "`>&2` instead of `> /dev/stderr`, it stays a file";
+    "a kept log may be incomplete: its pipe was full, and it is shorter than in the previous attempt or a program "
+    "wrote "
+    "without blocking, as Node.js does. With `>&2` instead of `> /dev/stderr`, it stays a file";
 constexpr char kReopenedLogNote[] =
     "handoff: the command has reopened a log, which may have erased its earlier text. Write `>&2` instead of "
     "`> /dev/stderr`\n";
@@ -137,7 +138,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   if (!error) error = container_shell.find_error(process_exit);
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0) {
     error = find_undeclared_outputs(sandbox);
-    if (!error && relay != nullptr && relay->may_have_rejected_write())
+    if (!error && relay != nullptr && relay->may_have_rejected_write(sandbox.assign->earlier_log_bytes()))
       error = TaskError{.message = kFullLogPipeMessage};
   }
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
@@ -170,6 +171,10 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
     if (log.ok()) write_all(log->get(), kReopenedLogNote).IgnoreError();
   } else if (reopened_log_mask != 0 && event.exit.outcome() == pb::OUTCOME_SUCCEEDED) {
     event.exit.set_file_log_mask(file_log_mask & ~reopened_log_mask);
+    for (const std::string& path : {command.stdout_path, command.stderr_path}) {
+      struct stat status {};
+      event.exit.add_log_bytes(::stat(path.c_str(), &status) == 0 ? status.st_size : 0);
+    }
     event.exit.set_outcome(pb::OUTCOME_LOG_REOPENED);
     event.exit.set_message(
         "the command reopened a log, which may have truncated it; with keep_logs, `>&2` instead of `> /dev/stderr` "

@@ -96,8 +96,8 @@ def test_report_of_another_full_device_is_repeated_a_bounded_number_of_times(clu
     producer = {"name": "index", "command": "mkdir out/d; head -c 20M /dev/urandom > out/d/table", "outputs": ["d"]}
     command = "sleep 0.3; cat in/index/d/table > /dev/full"
     job_id = cluster.submit([producer, make_task(command, inputs=["index/d"], disk="1MB")])
-    wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 2)
-    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 2
+    wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 11)
+    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 11
 
 
 def get_supervisor_id(worker):

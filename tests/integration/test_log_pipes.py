@@ -28,3 +28,26 @@ def test_nonblocking_write_to_a_full_pipe_fails_the_task(start_cluster, results)
     cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
     assert read_tree(results) == {"small/stdout.log": "", "small/stderr.log": "aaa"}
     assert "a kept log may be incomplete" in get_exit(cluster, "large")["message"]
+
+
+def test_rejected_write_through_the_reopened_descriptor_fails_the_task(start_cluster, results):
+    script = "import os; os.set_blocking(1, False); os.write(1, bytes(20_000_000)); os.set_blocking(1, True)"
+    writer = f"{sys.executable} -c '{script}'"
+    cluster = start_cluster(worker_count=1)
+    tasks = make_tasks({"t": f"{writer} > /dev/stderr"}, keep_logs=True, outputs=[], results=[])
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert "a kept log may be incomplete" in get_exit(cluster, "t")["message"]
+
+
+def test_complete_log_fails_no_task(start_cluster, results):
+    writer = (
+        f'{sys.executable} -c \'import os, time; os.set_blocking(2, False); os.write(2, 3000 * b"a"); time.sleep(0.3); '
+        "os.set_blocking(2, True)'"
+    )
+    copier = "head -c 2000000 /dev/zero | tr '\\0' b > text; cat text"
+    commands = {"mixed": f": > /dev/stderr; {writer}; {copier} >&2", "blocking": f"{copier} > /dev/stderr"}
+    cluster = start_cluster(worker_count=1)
+    tasks = make_tasks(commands, keep_logs=True, outputs=[], results=[])
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    assert (results / "mixed" / "stderr.log").read_text() == 3000 * "a" + 2_000_000 * "b"
+    assert (results / "blocking" / "stderr.log").read_text() == 2_000_000 * "b"

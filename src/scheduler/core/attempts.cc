@@ -79,6 +79,7 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
   } else if (outcome == pb::OUTCOME_LOG_REOPENED) {
     entry.needs_log_pipes = true;
     entry.file_log_mask = report.exit().file_log_mask();
+    job.earlier_log_bytes[task].assign(report.exit().log_bytes().begin(), report.exit().log_bytes().end());
   } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
              entry.worker_error_count < kMaxWorkerErrors) {
     ++entry.worker_error_count;
@@ -291,7 +292,8 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   const bool requires_log_files = !job.can_rerun(task) && assign->spec().keep_logs();
   assign->set_uses_log_pipes(requires_log_files || job.tasks[task].needs_log_pipes);
   assign->set_file_log_mask(requires_log_files ? kAllLogsMask : job.tasks[task].file_log_mask);
-  assign->set_follows_worker_error(job.tasks[task].worker_error_count > 0);
+  if (const auto sizes = job.earlier_log_bytes.find(task); sizes != job.earlier_log_bytes.end())
+    assign->mutable_earlier_log_bytes()->Add(sizes->second.begin(), sizes->second.end());
   assign->set_priority(job.graph->get_priority());
   // A later attempt reports only synced outputs, so that a failing disk is blamed and a rerun replaces nothing early.
   if (row.attempt_count == 1 && job.can_rerun(task)) {

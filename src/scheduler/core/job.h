@@ -176,6 +176,7 @@ struct Job {
   std::vector<bool> is_digest_sent;                  // By task. Also set for those in `digest_stack`.
   std::vector<TaskIndex> digest_stack;               // Tasks whose digests and ancestors are still to be sent.
   absl::flat_hash_map<TaskIndex, std::vector<ObjectIndex>> reduced_inputs;  // Of the tasks with omitted inputs.
+  absl::btree_map<TaskIndex, std::vector<uint64_t>> earlier_log_bytes;      // As in pb::Assign.
   absl::btree_set<uint64_t> environment_hashes;                  // Known to be part of journaled.environment.
   absl::btree_map<TaskIndex, std::string> background_processes;  // As in AttemptStarted, if not empty.
   uint32_t ready_task_count = 0;
