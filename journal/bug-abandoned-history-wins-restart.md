@@ -23,3 +23,13 @@ ancestry is unknown would choose two old backups over the current journal.
 **Cost:** Two outdated or empty disks beside the current one may need the operator, where the number used to choose correctly. The order
 still decides between two single schedulers' journals, and against a journal that 0.4.0 wrote. The replaced one is then kept as
 `journal-replaced-*`.
+
+## Cases that the second fix missed
+
+A tester, which is a model, found three. In each, the journal that loses is kept as `journal-replaced-*`.
+
+- `ended_copy_supersedes_live_generation`: a single scheduler runs on a stopped member's directory while the other two continue. Its
+  journal supersedes every position of the generation that it ended, because the position at which it began is not stored. 0.4.0 chose correctly.
+- `diverged_single_journal_wins_restart`: a journal without a generation is ordered by position alone, so the longer of two diverged ones wins.
+- `stale_reservation_confirms_abandoned_journal`: a member keeps the `group-generation` of an abandoned history after it has fetched the
+  current journal, and that number counts as its vote for the abandoned one.
