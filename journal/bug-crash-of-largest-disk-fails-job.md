@@ -14,3 +14,11 @@ stall, for ten minutes after an ordinary crash.
 
 **Cost:** A job that fits nowhere fails up to ten minutes later if the largest disk has just been lost. The wait is not journaled, so a
 scheduler restart ends it. A job that needs the sum of equal disks is not covered.
+
+**Open:** A second tester, also a model, found three gaps, which 0.4.0 has too. Their scripts are in `tests/known_bugs/space`.
+
+- `wait_for_lost_disk_risks_never_output`: the wait only keeps the job from failing, so the job still gives up the second copy of a
+  `rerun = "never"` output.
+- `unusable_large_disk_ends_wait`: `get_stall_rules` compares the lost disk with those of all workers, also of one that has too few CPUs
+  for the task. No fix was tried.
+- `crash_of_large_worker_refuses_submit`: `check_upload_size` counts only live workers. No fix was tried.

@@ -11,3 +11,7 @@ drain still waits for its last copy.
 **Test:** `LargeDiskTest.OutputThatCannotBeRecomputedIsSavedOnADrainingWorker`.
 
 **Cost:** None measured.
+
+**Open:** A second tester, also a model, found a regression, `tests/known_bugs/space/drain_copies_one_file_for_ever.py`. If the peer has
+space for either the output or a copy that the drain has moved there, the job hangs, where 0.4.0 failed it. By the code, the last resort
+evicts that copy, and the drain restores it before the output gets the space.
