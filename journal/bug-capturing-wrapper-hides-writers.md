@@ -23,6 +23,15 @@ the shell stops waiting.
 **Cost.** Every sandbox with a wrapper gets the reaper's 5 kB. Under such a wrapper, a command that a signal ends has exit code 128 plus its number, an error of
 a background process now fails the task by a container's rules, and `background = "kill"` takes up to 250 ms.
 
+**Regressions.** A second tester, also a model, found four. The fix stays, because a truncated output with exit code 0 is worse than each.
+
+| Regression | State |
+|---|---|
+| `time` in the wrapper omitted the command's CPU time and memory, because nobody waited for the subreaper | The reaper now waits for it if the command leaves no process: `test_wrapper_gets_the_resource_usage_of_the_command`. Otherwise open: `pipe_wrapper_misses_resource_usage` |
+| A wrapper with a pipe that it does not wait for gets a container's 2 s for signals, as in 0.4.0 | Open, not attempted: `logging_wrapper_hides_terminated_writer` |
+| The inserted shell neither forwards nor survives a signal from `timeout` in the wrapper | Open, not attempted: `pipe_wrapper_breaks_signal_handler` |
+| A `grep` filter without a match counts as a writer once `out/` has changed | Open, not attempted: `pipe_wrapper_fails_grep_filter` |
+
 **Still open.** A list that does not start with `bash` or `sh` gets no inserted shell, for the [same reason](bug-container-hides-writers.md#the-command-was-a-list)
 as in a container. The script is `capturing_wrapper_hides_writer_of_list`.
 

@@ -87,3 +87,16 @@ def test_other_wrapper_executes_the_command_without_a_parent_shell(start_cluster
         "pipes/stdout.log": "",
         "pipes/stderr.log": "",
     }
+
+
+@pytest.mark.parametrize("wrapper", [CAPTURING_WRAPPER, EXIT_PIPE_WRAPPER], ids=["capturing", "exit-pipe"])
+def test_wrapper_gets_the_resource_usage_of_the_command(start_cluster, results, wrapper):
+    measuring_program = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, file=open('out/x', 'w'))"
+    )
+    size_kib = 400_000
+    command = f"{sys.executable} -c 'bytearray([1]) * {size_kib * 1024}'"
+    tasks = make_tasks({"measured": command}, wrapper=[sys.executable, "-c", measuring_program, *wrapper])
+    run_tasks(start_cluster, results, tasks, exit_code=0)
+    assert int(read_tree(results)["measured/x"]) >= size_kib

@@ -298,9 +298,6 @@ bool is_shell_waiting() {
 void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long command_exit_ns) {
   const uint64_t child_signal = 1 << (SIGCHLD - 1);
   make_call(SYS_rt_sigprocmask, SIG_BLOCK, &child_signal, nullptr, sizeof(child_signal));
-  // Those that are zombies already have ended before the command.
-  while (make_call(SYS_wait4, -1, nullptr, WNOHANG) > 0) {
-  }
   orphans.inspect_pipes();
   orphans.inspect_processes();
   const long start_ms = read_time_ms();
@@ -327,7 +324,21 @@ void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long comman
   }
 }
 
-// Writes the command's exit code, as a shell would report it, to `result_descriptor`.
+struct CommandResult {
+  unsigned char exit_code = 1;  // As a shell would report it. A missing code is a failure.
+  bool has_orphans = true;
+};
+
+// Reaps the zombies, which have ended before the command. Returns whether a child remains.
+bool reap_zombies() {
+  long process = 0;
+  do {
+    process = make_call(SYS_wait4, -1, nullptr, WNOHANG);
+  } while (process > 0);
+  return process != -ECHILD;
+}
+
+// Writes the CommandResult to `result_descriptor`.
 [[noreturn]] void reap_processes(char** arguments, char** environment, int result_descriptor) {
   make_call(SYS_prctl, PR_SET_CHILD_SUBREAPER, 1);
   // While SIGCHLD is ignored, the kernel discards exit statuses. In the kernel's sigaction, zeros mean SIG_DFL.
@@ -348,7 +359,9 @@ void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long comman
   }
   const long command_exit_ns = read_time_ns(CLOCK_REALTIME);
   const unsigned char exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
-  make_call(SYS_write, result_descriptor, &exit_code, 1);
+  const CommandResult result{.exit_code = exit_code, .has_orphans = reap_zombies()};
+  make_call(SYS_write, result_descriptor, &result, sizeof(result));
+  if (!result.has_orphans) exit_process(0);
   static OrphanTable orphans;
   if (exit_code == 0) {
     record_failed_orphans(orphans, keeps_records, command_exit_ns);
@@ -368,11 +381,14 @@ extern "C" [[noreturn]] void run_reaper(long* stack) {
   if (argument_count < 3) exit_process(0);
   int ends[2] = {};
   if (make_call(SYS_pipe2, +ends, O_CLOEXEC) != 0) exit_process(1);
-  if (make_call(SYS_clone, SIGCHLD) == 0) reap_processes(arguments + 1, arguments + argument_count + 1, ends[1]);
+  const long subreaper = make_call(SYS_clone, SIGCHLD);
+  if (subreaper == 0) reap_processes(arguments + 1, arguments + argument_count + 1, ends[1]);
   make_call(SYS_close, ends[1]);
-  unsigned char exit_code = 1;  // A missing code is a failure.
-  make_call(SYS_read, ends[0], &exit_code, 1);
-  exit_process(exit_code);
+  CommandResult result;
+  make_call(SYS_read, ends[0], &result, sizeof(result));
+  // Only a wait passes the command's resource usage on to the wrapper, which may be `time`.
+  if (!result.has_orphans) make_call(SYS_wait4, subreaper);
+  exit_process(result.exit_code);
 }
 
 }  // namespace handoff::worker
