@@ -116,6 +116,9 @@ describes the present.
 | [code-review-release](code-review-release.md) | A model's review of everything outside the scheduler and the planner, for 0.3.0 |
 | [code-review-rules](code-review-rules.md) | A model's review of the rules for bindings, sheets, resumes and background processes, for 0.4.0 |
 | [code-review-checks](code-review-checks.md) | A model's review of the changed tests and checkers and of the TLS record layer, for 0.4.0 |
+| [simulator-checks-of-drains](simulator-checks-of-drains.md) | The simulator's checks of drains and kept files, and the seeds that still fail |
+| [wrapper-terminator](wrapper-terminator.md) | Why a `wrapper` may end with `;` |
+| [fix-costs](fix-costs.md) | The time that the fixes after 0.4.0 cost |
 | [restored-checks](restored-checks.md) | The tests and bounds that were made as strict as before |
 | [code-review-changed-checks](code-review-changed-checks.md) | A model's review of the tests and checkers that the fixes after 0.4.0 changed |
 
@@ -134,30 +137,39 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-back-to-one-scheduler](bug-back-to-one-scheduler.md) | Going back to one scheduler, and to a group again, dropped acknowledged jobs |
 | [bug-blocked-access-file](bug-blocked-access-file.md) | A blocked access file stopped the healthy members |
 | [bug-blocked-rename](bug-blocked-rename.md) | A blocked rename stopped a worker's heartbeats |
+| [bug-brief-outage-restarts-client-transfer](bug-brief-outage-restarts-client-transfer.md) | Brief outages kept a client's transfer from ending |
 | [bug-builds-slow-sanitizer-tests](bug-builds-slow-sanitizer-tests.md) | Builds in the background failed a test under ASan |
 | [bug-bystanders-fail-with-worker-killer](bug-bystanders-fail-with-worker-killer.md) | Tasks failed together with a task that killed their worker |
 | [bug-cancel-waits-for-hashing](bug-cancel-waits-for-hashing.md) | A cancel waited for the hash of a large output |
+| [bug-capturing-wrapper-hides-writers](bug-capturing-wrapper-hides-writers.md) | A wrapper that reads the command's streams hid its background processes |
 | [bug-case-insensitive-results](bug-case-insensitive-results.md) | One result replaced another on a case-insensitive file system |
 | [bug-catch-up-taken-for-hang](bug-catch-up-taken-for-hang.md) | A member took its own catch-up for a hang |
 | [bug-cell-is-also-files-source](bug-cell-is-also-files-source.md) | A replaced file went unnoticed if it was also a source of `[files]` |
 | [bug-check-of-other-bytes](bug-check-of-other-bytes.md) | A resume exited with 0 although its check had not seen the delivered bytes |
 | [bug-client-descriptors](bug-client-descriptors.md) | A client ran out of descriptors on 160 workers |
 | [bug-client-error-cancels-job](bug-client-error-cancels-job.md) | An error of the client deleted finished results and held outputs |
+| [bug-client-waits-for-closed-port](bug-client-waits-for-closed-port.md) | A client waited for a closed data port without end |
 | [bug-clone-takes-identity](bug-clone-takes-identity.md) | A copy of a worker's directory replaced the original |
 | [bug-closed-terminal-ends-drain](bug-closed-terminal-ends-drain.md) | Closing a worker's terminal ended its drain |
+| [bug-cluster-start-follows-link](bug-cluster-start-follows-link.md) | `cluster start` rewrote another cluster's access file |
 | [bug-cluster-start-with-fewer-workers](bug-cluster-start-with-fewer-workers.md) | `cluster start` with fewer workers failed unfinished jobs |
 | [bug-cluster-start-with-long-lease](bug-cluster-start-with-long-lease.md) | `cluster start` never succeeded after a restore with a lease of 100 s or more |
 | [bug-collect-in-restored-directory](bug-collect-in-restored-directory.md) | `collect` in a restored results directory delivered everything and exited with 1 |
+| [bug-collect-overwrites-moved-source](bug-collect-overwrites-moved-source.md) | `collect --overwrite` replaced a source that had moved |
 | [bug-collect-without-claim](bug-collect-without-claim.md) | `collect` never uploaded kept results without the claim of the submitter |
 | [bug-collector-cannot-reach-holder](bug-collector-cannot-reach-holder.md) | A job never ended if its collector could not reach a result's holder |
 | [bug-collector-ignores-write-errors](bug-collector-ignores-write-errors.md) | The collector confirmed results that were not written |
 | [bug-command-line-changes-values](bug-command-line-changes-values.md) | The command line changed or consumed arguments |
+| [bug-command-path-with-delimiters](bug-command-path-with-delimiters.md) | A resume missed a literal path with `=`, `:` or `,` |
 | [bug-compaction-repeats-verification](bug-compaction-repeats-verification.md) | Memory compaction made a worker verify a reference again |
+| [bug-concurrent-only-jobs-mix-runs](bug-concurrent-only-jobs-mix-runs.md) | Two live jobs with `--only` mixed runs of a random step |
+| [bug-conditional-assignment-hides-column](bug-conditional-assignment-hides-column.md) | An assignment that may not run hid the use of a column |
 | [bug-conflicting-column-is-unset](bug-conflicting-column-is-unset.md) | A column with several values was silently unset |
 | [bug-container-hides-writers](bug-container-hides-writers.md) | A container hid a failed writer, or ended before it |
 | [bug-copied-results-directory](bug-copied-results-directory.md) | A copy of a results directory took the job's results |
 | [bug-copies-on-one-machine](bug-copies-on-one-machine.md) | Both copies of an input file ended on one machine |
 | [bug-copy-replaces-original-after-partition](bug-copy-replaces-original-after-partition.md) | After a partition of the scheduler, a copy of a worker's directory replaced the original |
+| [bug-crash-of-largest-disk-fails-job](bug-crash-of-largest-disk-fails-job.md) | A brief crash of the worker with the largest disk failed a job that needs that disk |
 | [bug-damaged-follower-destroys-group](bug-damaged-follower-destroys-group.md) | One damaged follower made all three members delete a graph |
 | [bug-damaged-graph-on-longest-journal](bug-damaged-graph-on-longest-journal.md) | One damaged graph on the member with the longest journal stopped the group |
 | [bug-damaged-handshake-ends-client](bug-damaged-handshake-ends-client.md) | One damaged handshake ended a collector |
@@ -170,9 +182,11 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-directories-and-env-paths](bug-directories-and-env-paths.md) | Directories and paths in `env` were not compared |
 | [bug-disk-calls-of-ended-streams](bug-disk-calls-of-ended-streams.md) | A slow or blocked disk call stopped transfers that did not depend on it |
 | [bug-disturbed-attempt-saved](bug-disturbed-attempt-saved.md) | A disturbance excused a failure, but never rejected a success |
+| [bug-dns-timeout-delays-lookups](bug-dns-timeout-delays-lookups.md) | One DNS timeout delayed the connections to all members |
 | [bug-dot-value-in-output-name](bug-dot-value-in-output-name.md) | `*` skipped an output whose name starts with a gathered dot value |
 | [bug-dotted-key-crash](bug-dotted-key-crash.md) | A dotted key with an escaped quote crashed `validate` |
 | [bug-drain-deletes-retained-copies](bug-drain-deletes-retained-copies.md) | A drain deleted what a job still kept |
+| [bug-drain-fails-job-with-never-task](bug-drain-fails-job-with-never-task.md) | `worker drain` failed a job whose `rerun = "never"` task had to run on that worker |
 | [bug-drain-past-kill-deadline](bug-drain-past-kill-deadline.md) | A drain past its `--kill-after` and a job waited for each other |
 | [bug-drain-reserves-unusable-space](bug-drain-reserves-unusable-space.md) | A drain reserved space for a task that could not use it |
 | [bug-drain-trusts-damaged-copy](bug-drain-trusts-damaged-copy.md) | A drain deleted the only intact copy |
@@ -186,6 +200,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-final-check-trusts-directory](bug-final-check-trusts-directory.md) | Exit code 0 with results that the scheduler had not delivered |
 | [bug-follower-with-damaged-graph](bug-follower-with-damaged-graph.md) | A member with a damaged graph was listed as a follower |
 | [bug-foreign-write-to-linked-input](bug-foreign-write-to-linked-input.md) | An attempt read another program's write to its linked input |
+| [bug-full-member-keeps-rejoining](bug-full-member-keeps-rejoining.md) | A member with a full disk kept rejoining |
 | [bug-graph-stops-all-members](bug-graph-stops-all-members.md) | A graph that did not fit stopped all three members |
 | [bug-group-accepts-other-release](bug-group-accepts-other-release.md) | A group accepted a member of another release |
 | [bug-group-access-file-hides-scheduler](bug-group-access-file-hides-scheduler.md) | A running scheduler could not be reached with the access file of its future group |
@@ -197,6 +212,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-hello-condemns-current-journal](bug-hello-condemns-current-journal.md) | One worker's `Hello` made the current state directory unusable for good |
 | [bug-helper-waits-for-shell](bug-helper-waits-for-shell.md) | `tail --pid $$ &` never ended |
 | [bug-hold-drops-saving-output](bug-hold-drops-saving-output.md) | A held job dropped the output of a task that was saving |
+| [bug-hung-disk-evicts-member](bug-hung-disk-evicts-member.md) | A member left its generation while its disk hung |
 | [bug-idle-timeout-deletes-last-copies](bug-idle-timeout-deletes-last-copies.md) | Idle workers left with the last copies of results |
 | [bug-idle-worker-without-scheduler](bug-idle-worker-without-scheduler.md) | An idle worker waited for the scheduler without a limit |
 | [bug-ignored-column-exempts-path](bug-ignored-column-exempts-path.md) | `--ignore-env COLUMN` exempted another column with the same path |
@@ -214,6 +230,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-local-cluster-access-file](bug-local-cluster-access-file.md) | `cluster start` and `cluster stop` trusted the access file too far |
 | [bug-local-cluster-launcher](bug-local-cluster-launcher.md) | `run --local` hung without its launcher, and an early signal left its directory |
 | [bug-long-rerun-cancelled](bug-long-rerun-cancelled.md) | A long rerun was cancelled at the end of each exclusion |
+| [bug-many-blocked-files](bug-many-blocked-files.md) | Blocked reads of many files stopped all transfers of a worker |
 | [bug-member-hangs-at-exit](bug-member-hangs-at-exit.md) | A member hung instead of exiting after a fatal error |
 | [bug-member-journal-is-mounted](bug-member-journal-is-mounted.md) | A member whose `journal/` was a mount point or a symbolic link never rejoined |
 | [bug-memory-measured-wrongly](bug-memory-measured-wrongly.md) | `memory` killed a task for pages that it mapped twice, and missed another |
@@ -223,14 +240,17 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
 | [bug-octal-job-id](bug-octal-job-id.md) | `cancel 010` cancelled job 8 |
 | [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
+| [bug-omitted-worker-is-awaited](bug-omitted-worker-is-awaited.md) | A job waits for a worker that `cluster start` has left out (open) |
 | [bug-one-copy-while-peer-is-away](bug-one-copy-while-peer-is-away.md) | An output had one copy while its peer was suspended or restarting (K4) |
 | [bug-only-dates-file-after-index](bug-only-dates-file-after-index.md) | A resume left an index older than its file |
 | [bug-only-mixes-runs](bug-only-mixes-runs.md) | `--only` left results of different runs of a random step |
+| [bug-only-without-resume-reruns-upstream](bug-only-without-resume-reruns-upstream.md) | `--only` without `--resume` reran current upstream tasks |
 | [bug-outdated-journal-reuses-job-id](bug-outdated-journal-reuses-job-id.md) | An outdated journal reuses a job id that no worker has seen (open) |
 | [bug-outdated-member-supersedes-group](bug-outdated-member-supersedes-group.md) | A journal that a single scheduler had refused as outdated superseded two current ones |
 | [bug-output-placeholder-drops-inputs](bug-output-placeholder-drops-inputs.md) | A placeholder in an input dropped producers that have `where` |
 | [bug-outputs-without-hint-discarded](bug-outputs-without-hint-discarded.md) | Finished outputs without a hint are discarded on a nearly full disk |
 | [bug-overlapping-absences-block-stall](bug-overlapping-absences-block-stall.md) | Overlapping absences blocked a job that fits |
+| [bug-partial-rerun-replaces-result](bug-partial-rerun-replaces-result.md) | A resume replaced a complete result with a partial one, or mixed the two |
 | [bug-pause-cuts-device-read](bug-pause-cuts-device-read.md) | A pause cut short a read of `dd` |
 | [bug-pause-cuts-socket-write](bug-pause-cuts-socket-write.md) | A pause cut short a write to a socket or a terminal |
 | [bug-paused-drain-copies-without-end](bug-paused-drain-copies-without-end.md) | A paused drain copied one object without end |
@@ -244,6 +264,9 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-reconnect-shrinks-disk](bug-reconnect-shrinks-disk.md) | A reconnect made a temporarily full disk count as small for good |
 | [bug-redundancy-waived-for-job](bug-redundancy-waived-for-job.md) | After `disks_full`, a whole job kept one copy (K1) |
 | [bug-rejected-secret-is-retried](bug-rejected-secret-is-retried.md) | A worker kept retrying with a rejected secret |
+| [bug-reopened-log-repeats-never-task](bug-reopened-log-repeats-never-task.md) | A reopened log repeated a task with `rerun = "never"` |
+| [bug-reordered-members](bug-reordered-members.md) | Reordered addresses stopped a group |
+| [bug-repaired-disk-counts-as-failing](bug-repaired-disk-counts-as-failing.md) | A worker with a repaired disk still counted as no holder |
 | [bug-replaced-journal-without-hard-links](bug-replaced-journal-without-hard-links.md) | A member could not catch up where hard links fail |
 | [bug-replaced-worker-is-awaited](bug-replaced-worker-is-awaited.md) | A job waited 10 minutes for a worker whose directory had been replaced |
 | [bug-reproduce-recomputation](bug-reproduce-recomputation.md) | `reproduce` mixed runs, dropped healthy inputs and left a held job |
@@ -259,7 +282,10 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-results-in-uploaded-directory](bug-results-in-uploaded-directory.md) | A job whose `[files]` directory contained its results directory always failed |
 | [bug-resume-attaches-to-stopped-job](bug-resume-attaches-to-stopped-job.md) | A resume attached to a job that an incomplete submit had stopped, and failed |
 | [bug-resume-fails-in-outage](bug-resume-fails-in-outage.md) | A resume that had connected failed in a scheduler outage |
+| [bug-resume-ignores-new-file](bug-resume-ignores-new-file.md) | A resume ignored a file that appeared |
 | [bug-resume-ignores-search-path](bug-resume-ignores-search-path.md) | A resume kept results after `PATH` had selected another program |
+| [bug-resume-overwrites-file-in-command](bug-resume-overwrites-file-in-command.md) | `--resume` replaced a file that the command reads |
+| [bug-resume-overwrites-named-result](bug-resume-overwrites-named-result.md) | A resume overwrote a result that a cell named as an input |
 | [bug-resume-overwrites-other-files](bug-resume-overwrites-other-files.md) | `--resume` overwrote inputs, other results and directories of the user |
 | [bug-resume-refuses-collected-job](bug-resume-refuses-collected-job.md) | `--resume` refused the same running job after a killed `collect` |
 | [bug-resume-reruns-finished-job](bug-resume-reruns-finished-job.md) | An unchanged resume of a finished job ran tasks again |
@@ -269,35 +295,45 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-right-results-are-outdated](bug-right-results-are-outdated.md) | An unchanged resume replaced results that were right |
 | [bug-rollback-dates-file-after-index](bug-rollback-dates-file-after-index.md) | A rollback dated a file after its index |
 | [bug-rollback-input-deleted](bug-rollback-input-deleted.md) | An output with `rerun = "never"` was deleted while an open rerun could still need it |
+| [bug-rollback-input-evicted](bug-rollback-input-evicted.md) | A stall evicted the last copy of a `never` output that a rollback then needed |
 | [bug-sanitizer-file-exceeds-disk-hint](bug-sanitizer-file-exceeds-disk-hint.md) | A sanitizer's temporary file exceeded a task's disk hint |
 | [bug-saved-output-differs](bug-saved-output-differs.md) | The saved output was not what the task had left |
 | [bug-scan-counts-idle-sandboxes](bug-scan-counts-idle-sandboxes.md) | The disk scan counted idle sandboxes as orphans |
+| [bug-scancel-deletes-last-copy](bug-scancel-deletes-last-copy.md) | The Slurm script deletes last copies when its allocation ends (open) |
 | [bug-second-takeover-deletes-replica](bug-second-takeover-deletes-replica.md) | A worker that missed two takeovers deleted a needed replica |
+| [bug-secret-change-misses-copies](bug-secret-change-misses-copies.md) | A new secret did not reach every holder of the old one |
 | [bug-sheet-header-is-guessed](bug-sheet-header-is-guessed.md) | The sheet reader took the best-scoring header and separator |
 | [bug-sheet-rows-shift-or-vanish](bug-sheet-rows-shift-or-vanish.md) | Rows of a sheet were shifted, swallowed or dropped |
 | [bug-short-absence](bug-short-absence.md) | A short absence of a worker was final |
 | [bug-sigkill-reported-as-out-of-memory](bug-sigkill-reported-as-out-of-memory.md) | Any SIGKILL was reported as out of memory after an unrelated kill |
 | [bug-silence-of-all-workers-not-shown](bug-silence-of-all-workers-not-shown.md) | The silence of all workers was not shown |
 | [bug-single-scheduler-on-empty-member](bug-single-scheduler-on-empty-member.md) | Step 2 of "To go back" started a new cluster on a member that had not caught up |
+| [bug-slow-cleanup-counts-as-stuck](bug-slow-cleanup-counts-as-stuck.md) | A slow cleanup counted as stuck |
+| [bug-slurm-script-changes-variables](bug-slurm-script-changes-variables.md) | The Slurm script changed the variables that tasks inherit |
 | [bug-slurm-script-directory](bug-slurm-script-directory.md) | The Slurm script deleted files behind a mount, and left the data of crashed nodes |
 | [bug-slurm-script-options](bug-slurm-script-options.md) | The Slurm script refused worker options and queried another job |
+| [bug-small-leaks](bug-small-leaks.md) | Three small leaks (two are open) |
 | [bug-snapshot-over-2-gib](bug-snapshot-over-2-gib.md) | A snapshot of over 2 GiB could not be restored |
 | [bug-space-failure-without-proof](bug-space-failure-without-proof.md) | Jobs that fit failed for space, or hung |
 | [bug-spinning-leader](bug-spinning-leader.md) | A leader whose scheduler thread spun was not replaced |
 | [bug-stale-reader-of-log](bug-stale-reader-of-log.md) | The reader of a log stayed current after its task ran again |
 | [bug-stale-worker-stops-moved-scheduler](bug-stale-worker-stops-moved-scheduler.md) | A worker that has joined an old copy stops the current scheduler once (open) |
 | [bug-stall-stops-too-much](bug-stall-stops-too-much.md) | A stall stopped more work than it had to |
+| [bug-start-on-full-disk](bug-start-on-full-disk.md) | A worker that started on a full file system counted as small |
 | [bug-stuck-cleanup-blocks-job](bug-stuck-cleanup-blocks-job.md) | A worker that stayed `connecting` blocked its jobs |
 | [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
-| [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delays a submit by 1.2 leases (open) |
+| [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delayed a submit by 1.2 leases |
 | [bug-survivor-lacks-records](bug-survivor-lacks-records.md) | Recovery from one survivor can lose the last records |
 | [bug-swarm-downloads-twice](bug-swarm-downloads-twice.md) | The members of a swarm downloaded an object twice after one of them died |
+| [bug-swarm-forgets-owners](bug-swarm-forgets-owners.md) | A swarm on slow links forgot the owners of its ranges |
 | [bug-takeover-after-rerun-edit](bug-takeover-after-rerun-edit.md) | An edit of only `rerun` discarded the held job's finished tasks |
 | [bug-takeover-compares-only-manifest](bug-takeover-compares-only-manifest.md) | A takeover adopted outputs of another file |
 | [bug-takeover-dates-file-after-index](bug-takeover-dates-file-after-index.md) | A takeover dated a file after its index |
 | [bug-takeover-during-promotion](bug-takeover-during-promotion.md) | A takeover deleted a replica that was being promoted or verified |
 | [bug-takeover-of-mirroring-job](bug-takeover-of-mirroring-job.md) | A resume of a held job that mirrors deleted all of its outputs |
 | [bug-takeover-reruns-task-of-current-result](bug-takeover-reruns-task-of-current-result.md) | After a takeover, a task reruns for a result that is current (open) |
+| [bug-takeover-rolls-back-never-task](bug-takeover-rolls-back-never-task.md) | A takeover fails when it rolls back an adopted `never` task (open) |
+| [bug-takeover-separates-log-and-reader](bug-takeover-separates-log-and-reader.md) | A takeover kept the reader of a replaced log |
 | [bug-takeover-single-copy](bug-takeover-single-copy.md) | A takeover misjudged an output with one copy (K2) |
 | [bug-task-index-unset-in-scripts](bug-task-index-unset-in-scripts.md) | `HANDOFF_TASK_INDEX` was unset for some uploaded scripts |
 | [bug-task-surroundings](bug-task-surroundings.md) | Waiting and `handoff put` failed in unusual surroundings |
@@ -308,15 +344,19 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-test-port-taken-by-other-program](bug-test-port-taken-by-other-program.md) | Another program took a test's reserved port |
 | [bug-torn-tail-on-full-disk](bug-torn-tail-on-full-disk.md) | A torn write that had filled the disk kept the scheduler from starting |
 | [bug-two-summary-rows](bug-two-summary-rows.md) | Two summary rows became samples |
+| [bug-uncollected-result-blocks-admission](bug-uncollected-result-blocks-admission.md) | An uncollected result of two bytes blocked a job that fits |
 | [bug-uncollected-result-blocks-stall](bug-uncollected-result-blocks-stall.md) | An uncollected result blocked a job that fits |
 | [bug-undeletable-sandbox](bug-undeletable-sandbox.md) | One undeletable sandbox blocked its worker |
+| [bug-uneven-outputs-fail-job](bug-uneven-outputs-fail-job.md) | A job that fits fails if the outputs of its tasks differ greatly in size (open) |
+| [bug-unexplained-unfinished-runs](bug-unexplained-unfinished-runs.md) | Three runs that had not finished, without a known cause |
 | [bug-unkillable-process](bug-unkillable-process.md) | An attempt never ended while a process could not be killed |
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
-| [bug-unreachable-worker-prevents-stall](bug-unreachable-worker-prevents-stall.md) | An unreachable worker prevents the steps that free disk space (open) |
+| [bug-unreachable-worker-prevents-stall](bug-unreachable-worker-prevents-stall.md) | An unreachable worker prevented the steps that free disk space |
 | [bug-unrelated-absent-worker](bug-unrelated-absent-worker.md) | An unrelated absent worker let a resume adopt an output without a copy |
 | [bug-upgrade-after-stopping-workers](bug-upgrade-after-stopping-workers.md) | An upgrade failed a running job if the old workers stopped before the old scheduler |
 | [bug-upgrade-forgets-checks](bug-upgrade-forgets-checks.md) | After an upgrade, a resume reran every check, failed, and replaced right results |
 | [bug-upgrade-keeps-incomplete-results](bug-upgrade-keeps-incomplete-results.md) | Results that 0.3.0 made from a dropped or skipped file stay current |
+| [bug-upgrade-outdates-results](bug-upgrade-outdates-results.md) | An upgrade outdated results although nothing had changed |
 | [bug-upgrade-splits-attempt](bug-upgrade-splits-attempt.md) | Results of one attempt counted as two after an upgrade |
 | [bug-upload-repeats-to-unreachable-worker](bug-upload-repeats-to-unreachable-worker.md) | An upload went to an unreachable worker without end |
 | [bug-vptr-check-needs-descriptors](bug-vptr-check-needs-descriptors.md) | UBSan reported a valid object in a process without descriptors |
@@ -324,6 +364,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-waiting-jobs-block-later-job](bug-waiting-jobs-block-later-job.md) | Sixteen jobs that waited for a GPU blocked every later job |
 | [bug-wide-task-starves](bug-wide-task-starves.md) | Tasks with many CPUs or several GPUs starved behind other jobs |
 | [bug-worker-changes-user-files](bug-worker-changes-user-files.md) | The worker changed files that it had not created |
+| [bug-worker-counters-restart-at-zero](bug-worker-counters-restart-at-zero.md) | A worker's counters fell to 0 at a scheduler restart |
 | [bug-worker-kills-inherited-children](bug-worker-kills-inherited-children.md) | The worker killed the children that it had inherited |
 | [bug-worker-memory-charged-to-task](bug-worker-memory-charged-to-task.md) | A starting task was killed for the worker's own memory |
 | [bug-zeroed-journal-tail](bug-zeroed-journal-tail.md) | Damage that zeroed the end of the journal lost acknowledged jobs silently |

@@ -134,7 +134,7 @@ A model that wrote none of the changes read those after `9c0c5b9`. It ran proces
 | `5fd46dc` | `check_rerun` accepts a rerun whose holders have served no peer since they were unreachable | Weaker, and not narrowed. The old check contradicted a rule that was documented before. The excuse is wider than that rule: any earlier rerun of a producer counts, and after a successful download one failure renews it until the next Welcome |
 | `5fd46dc` | A requested drain and its signal count as two | Weaker by one drained session of a process that has really received both. The old count was wrong |
 | `5fd46dc`, `5047c7a` | The simulated client reports no superseded push, and the store judges no unknown id | Equal: no check changed. `ReplicaStore::is_corrupt` does the same |
-| `545f150` | Two attempts instead of 11 after another full device | A tighter bound. The deleted duplicate had also checked the last outcome |
+| `545f150` | Two attempts instead of 11 after another full device | A tighter bound. The deleted duplicate had also checked the last outcome. Later undone with its fix |
 | `a8e6ff1` | `test_rejected_rerun_leaves_intact_results_current` lost its resume without `--only` | Weaker. Restored, and it passes |
 | `06802fd` | The test of a removed warning checks that the other result stays current. Another job file replaces a kept result | Equal |
 | `737eb4e` | The harmless `grep` filter runs no other program | Follows a narrower exemption in the product |
