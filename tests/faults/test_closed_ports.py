@@ -1,5 +1,7 @@
 """A client whose transfers cannot succeed gets an error, and its job keeps what it has computed."""
 
+import time
+
 import pytest
 from fault_cluster import MEGABYTE
 from harness import wait_until
@@ -59,3 +61,40 @@ def test_job_whose_upload_cannot_arrive_is_held(stopped_cluster):
     link.is_refusing = False
     assert cluster.get_json(*arguments, "--resume")["adopted_task_count"] == 1
     assert (cluster.directory / "results/align/o").read_text() == "reads\nindex\n"
+
+
+def test_upload_tries_every_worker_before_its_timeout(stopped_cluster):
+    """Each silent port costs 5 s, and the workers with more free space are tried first."""
+    cluster = stopped_cluster
+    cluster.start_scheduler(SHORT_LEASE)
+    for index in range(4):
+        cluster.create_data_link(f"silent{index}").to_server.is_held = True
+        cluster.add_worker(f"silent{index}", disk_limit=400 * MEGABYTE)
+    cluster.add_worker("reachable", disk_limit=100 * MEGABYTE)
+    (cluster.directory / "reads").write_text("reads\n")
+    job = [{"files": {"reads": "reads"}}, {"name": "read", "inputs": ["files/reads"], "command": "true"}]
+    client = cluster.spawn("submit", "submit", cluster.write_job(job))
+    assert client.wait(120) == 0
+    cluster.wait_for_task(1, "read", "finished")
+
+
+def test_blocked_submit_without_results_directory_keeps_its_job(stopped_cluster):
+    """No resume could take its finished task over, so the job must not stop."""
+    cluster = stopped_cluster
+    cluster.start_scheduler(SHORT_LEASE)
+    link = cluster.create_data_link("blocked")
+    link.is_refusing = True
+    cluster.add_worker("blocked")
+    (cluster.directory / "reads").write_text("reads\n")
+    job = [
+        {"files": {"reads": "reads"}},
+        {"name": "acquire", "rerun": "never", "outputs": ["o"], "command": "echo data > out/o"},
+        {"name": "report", "inputs": ["files/reads", "acquire/o"], "command": "true"},
+    ]
+    client = cluster.spawn("submit", "submit", cluster.write_job(job))
+    wait_until(lambda: cluster.get_json("jobs"), "the job exists")
+    cluster.wait_for_task(1, "acquire", "finished")
+    time.sleep(11)  # Longer than the timeout.
+    link.is_refusing = False
+    assert client.wait(60) == 0
+    cluster.wait_for_task(1, "report", "finished")

@@ -186,7 +186,7 @@ bool RequestHandler::try_answer(ConnectionId connection, const PendingRequest& p
       list_results(view_, *job, collect, &reply);
     }
     if (!is_due && reply.locations().empty()) return false;
-    if (is_collector && collect.max_count() > 0) reply.set_delivery_error(core_.take_delivery_error(pending.job));
+    if (is_collector && collect.max_count() > 0) reply.set_delivery_error(core_.take_delivery_error(collect));
     if (is_collector && collect.include_digests()) core_.add_digests(connection, pending.job, &reply);
   }
   if (job != nullptr) *reply.mutable_job_status() = build_job_status(core_, *job);

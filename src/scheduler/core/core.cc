@@ -236,9 +236,9 @@ bool Core::attach_collector(const pb::CollectRequest& request) {
   return job != nullptr && handoff::attach_collector(state_, *job, request);
 }
 
-std::string Core::take_delivery_error(JobId id) {
-  Job* job = state_.find_live_job(id);
-  return job != nullptr ? handoff::take_delivery_error(state_, *job) : "";
+std::string Core::take_delivery_error(const pb::CollectRequest& request) {
+  Job* job = state_.find_live_job(request.job());
+  return job != nullptr ? handoff::take_delivery_error(state_, *job, request) : "";
 }
 
 void Core::add_digests(ConnectionId connection, JobId id, pb::ClientReply* reply) {

@@ -42,7 +42,7 @@ class Core {
   void confirm_deliveries(const pb::CollectRequest& request);
   // Returns whether `request` is from the job's collector.
   bool attach_collector(const pb::CollectRequest& request);
-  std::string take_delivery_error(JobId id);
+  std::string take_delivery_error(const pb::CollectRequest& request);
   // Adds the digests that belong to the locations in `reply`.
   void add_digests(ConnectionId connection, JobId id, pb::ClientReply* reply);
   // The reply leaves once every record so far is durable.

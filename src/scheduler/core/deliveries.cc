@@ -164,6 +164,10 @@ void confirm_deliveries(State& state, Job& job, const pb::CollectRequest& reques
   if (!request.failed().empty() && is_current_result(job, request.failed(0).id())) {
     if (awaits_only_deliveries(state, job) &&
         !may_gain_space_for_client(state, job.get_size(request.failed(0).id().object()))) {
+      // The collector reports only after each holder's timeout, which is no gap in the streak.
+      constexpr TimeUs kHolderTimeoutUs = 5 * kSecond;
+      TimeUs& last_at = job.delivery_failures.last_at;
+      if (last_at != 0) last_at += std::max(request.failed(0).addresses_size() - 1, 0) * kHolderTimeoutUs;
       extend_failure_streak(state, job.delivery_failures);
     } else {
       job.delivery_failures = {};
@@ -180,7 +184,7 @@ void confirm_deliveries(State& state, Job& job, const pb::CollectRequest& reques
   }
 }
 
-std::string take_delivery_error(State& state, Job& job) {
+std::string take_delivery_error(State& state, Job& job, const pb::CollectRequest& request) {
   const TimeUs timeout_us = get_client_transfer_timeout(state);
   FailureStreak& failures = job.delivery_failures;
   if (job.assigned_cpus > 0) return "";
@@ -191,6 +195,10 @@ std::string take_delivery_error(State& state, Job& job) {
     holder->health.excluded_until = std::min(holder->health.excluded_until, state.now + timeout_us / 2);
   }
   if (!is_streak_active(state, failures) || failures.last_at - failures.first_at < timeout_us) return "";
+  const auto may_succeed_elsewhere = [&](const pb::FailedDownload& failure) {
+    return !is_current_result(job, failure.id()) || has_untried_worker(state, job, failure.id().object(), failures);
+  };
+  if (holder == nullptr && (request.failed().empty() || may_succeed_elsewhere(request.failed(0)))) return "";
   failures = {};
   if (holder == nullptr) holder = find_failing_holder(state, job);
   if (holder == nullptr || !awaits_only_deliveries(state, job)) return "";

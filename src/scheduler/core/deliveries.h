@@ -11,6 +11,6 @@ bool attach_collector(const State& state, Job& job, const pb::CollectRequest& re
 // Binds the job to the collector's directory if it may, and releases the results that the collector has stored.
 void confirm_deliveries(State& state, Job& job, const pb::CollectRequest& request);
 // Returns why the collector should give up, or "". Nothing is deleted, so a later collector can continue.
-std::string take_delivery_error(State& state, Job& job);
+std::string take_delivery_error(State& state, Job& job, const pb::CollectRequest& request);
 
 }  // namespace handoff

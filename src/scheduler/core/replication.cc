@@ -75,8 +75,22 @@ bool copy_to_target(State& state, Job& job, ObjectIndex object, WorkerEntry& tar
   return true;
 }
 
-// Gives an irreplaceable object whose two copies share a machine a third on another. Admission has not booked it,
-// so it evicts nothing. Once it exists, one of the two others can be evicted at no cost.
+bool leaves_half_free(const WorkerEntry& worker, uint64_t size_bytes) {
+  return worker.get_free_bytes() >= size_bytes + worker.capacity_bytes / 2;
+}
+
+// Admission has not booked a third copy, and a growing attempt cannot evict it. So such copies leave half of the disk
+// free, except for a small share of the free space.
+bool has_space_for_third_copy(const State& state, WorkerEntry& worker, uint64_t size_bytes) {
+  constexpr uint64_t kFreeBytesPerCopiedByte = 8;
+  absl::erase_if(worker.margin_copy_bytes,
+                 [&](const auto& entry) { return state.find_live_job(entry.first) == nullptr; });
+  uint64_t copied_bytes = size_bytes;
+  for (const auto& [id, bytes] : worker.margin_copy_bytes) copied_bytes += bytes;
+  return leaves_half_free(worker, size_bytes) || copied_bytes <= worker.get_free_bytes() / kFreeBytesPerCopiedByte;
+}
+
+// Gives an irreplaceable object whose two copies share a machine a third on another.
 void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
   if (!job.needs_two_copies(object) || count_safe_copies(state, job, object) < 2 ||
       spans_two_machines(state, job, object) || has_one_machine(state) || !is_irreplaceable(job, object))
@@ -85,6 +99,7 @@ void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
   state.worklists.copy_retries.insert(key);
   if (state.stall.released_objects.contains(key) || state.now < job.next_restore_at || state.is_in_grace_period())
     return;
+  const uint64_t size_bytes = job.get_size(object);
   WorkerEntry* target = nullptr;
   const auto get_order = [&](const WorkerEntry& worker) {
     return std::pair(worker.replicas.contains(key), worker.get_free_bytes());
@@ -92,15 +107,36 @@ void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
     if (!state.is_usable(worker) || has_copy_on_machine(state, job, object, worker)) continue;
-    if (!worker.replicas.contains(key) && worker.get_free_bytes() < job.get_size(object)) continue;
+    if (!worker.replicas.contains(key) && !has_space_for_third_copy(state, worker, size_bytes)) continue;
     if (target == nullptr || get_order(worker) > get_order(*target)) target = &worker;
   }
-  if (target != nullptr) copy_to_target(state, job, object, *target);
+  if (target == nullptr) return;
+  const bool uses_margin = !target->replicas.contains(key) && !leaves_half_free(*target, size_bytes);
+  copy_to_target(state, job, object, *target);
+  if (uses_margin && target->replicas.contains(key)) target->margin_copy_bytes[job.get_id()] += size_bytes;
 }
 
 bool has_draining_holder(const State& state, const Job& job, ObjectIndex object) {
   return count_durable_copies(state, job, object,
                               [](const WorkerEntry& holder) { return holder.record.is_draining(); }) > 0;
+}
+
+std::vector<std::tuple<TimeUs, uint64_t, WorkerIndex>> list_targets_for_client(State& state, const Job& job,
+                                                                               ObjectIndex object) {
+  constexpr size_t kMaxCandidateCount = 32;
+  const uint64_t size_bytes = job.get_size(object);
+  // The oldest failure comes first, so that every worker gets its turn.
+  std::vector<std::tuple<TimeUs, uint64_t, WorkerIndex>> candidates;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (state.is_usable(worker) && worker.health.push_failed_until <= state.now &&
+        !worker.replicas.contains(job.get_key(object)) && worker.capacity_bytes >= size_bytes)
+      candidates.emplace_back(worker.health.push_failed_until, ~worker.get_free_bytes(), index);
+  }
+  state.metrics.lookup_count += state.live_workers.size();
+  std::ranges::sort(candidates);
+  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
+  return candidates;
 }
 
 }  // namespace
@@ -194,25 +230,30 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, Evic
 }
 
 WorkerEntry* choose_target_for_client(State& state, const Job& job, ObjectIndex object) {
-  constexpr size_t kMaxCandidateCount = 32;
   const uint64_t size_bytes = job.get_size(object);
-  // The oldest failure comes first, so that every worker gets its turn.
-  std::vector<std::tuple<TimeUs, uint64_t, WorkerIndex>> candidates;
-  for (const WorkerIndex index : state.live_workers) {
-    const WorkerEntry& worker = state.get_worker(index);
-    if (state.is_usable(worker) && worker.health.push_failed_until <= state.now &&
-        !worker.replicas.contains(job.get_key(object)) && worker.capacity_bytes >= size_bytes)
-      candidates.emplace_back(worker.health.push_failed_until, ~worker.get_free_bytes(), index);
-  }
-  state.metrics.lookup_count += state.live_workers.size();
-  std::ranges::sort(candidates);
+  const auto candidates = list_targets_for_client(state, job, object);
   for (const EvictionCost cost : {EvictionCost::kNone, EvictionCost::kKeptLastCopy}) {
-    for (const auto& [failed_until, order, index] : candidates | std::views::take(kMaxCandidateCount)) {
+    for (const auto& [failed_until, order, index] : candidates) {
       if (cost == EvictionCost::kNone && failed_until > std::get<0>(candidates.front())) break;
       if (make_space(state, state.get_worker(index), size_bytes, cost)) return &state.get_worker(index);
     }
   }
   return nullptr;
+}
+
+bool has_untried_worker(State& state, const Job& job, ObjectIndex object, const FailureStreak& streak) {
+  const auto is_untried = [&](const WorkerEntry& worker) {
+    return state.is_usable(worker) && worker.health.push_failed_until < streak.first_at;
+  };
+  const auto is_untried_holder = [&](WorkerIndex index) { return is_untried(state.get_worker(index)); };
+  const auto is_untried_target = [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return is_untried(worker) &&
+           std::cmp_greater_equal(count_obtainable_bytes(state, worker, EvictionCost::kKeptLastCopy, {}),
+                                  job.get_size(object));
+  };
+  return std::ranges::any_of(job.objects[object].holders, is_untried_holder) ||
+         std::ranges::any_of(list_targets_for_client(state, job, object) | std::views::elements<2>, is_untried_target);
 }
 
 bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded, EvictionCost max_cost) {

@@ -19,6 +19,8 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object,
 // For an object that a client has failed to transfer for some time. Returns a worker without a replica that has space
 // for one and no recent failure with a client, or null. It evicts no last copy of an irreplaceable object.
 WorkerEntry* choose_target_for_client(State& state, const Job& job, ObjectIndex object);
+// Whether a worker has the object or the space for it, and no client has failed with it during or just before `streak`.
+bool has_untried_worker(State& state, const Job& job, ObjectIndex object, const FailureStreak& streak);
 
 // Works towards one more durable copy, on a worker other than `excluded`: promotes a cache copy, or starts a download.
 // Returns whether that is under way.

@@ -108,6 +108,9 @@ void check_failing_upload(State& state, Job& job, ObjectIndex object, const Work
   }
   const TimeUs timeout_us = get_client_transfer_timeout(state);
   if (extend_failure_streak(state, job.uploads.failures) < timeout_us || std::cmp_less(duration_us, timeout_us)) return;
+  if (has_untried_worker(state, job, object, job.uploads.failures)) return;
+  // A resume finds a held job by its results directory, so without one the finished tasks would run again.
+  if (job.counts.attempt_count > 0 && job.totals.results_directory().id() == 0) return;
   state.change_totals(job).set_has_blocked_upload(job.counts.attempt_count > 0);
   abort_submit(state, job,
                fmt::format("cannot upload {}: transfers to worker {} at {} have failed for {}, and no worker that the "

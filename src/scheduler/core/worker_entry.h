@@ -192,6 +192,7 @@ struct WorkerEntry {
   bool was_signaled = false;                     // The cause of that drain.
   bool leaves_with_replicas = false;             // As its last Shutdown said.
   bool shared_only_machine = false;              // When the pool was last measured, no worker was on another machine.
+  absl::btree_map<JobId, uint64_t> margin_copy_bytes;  // Third copies that did not leave half of the disk free.
   WorkerHealth health;
   TimeUs digest_due_at = 0;
   bool is_digest_pending = false;
