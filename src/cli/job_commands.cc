@@ -285,6 +285,12 @@ absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common
                        needs_worker && !options.environment.is_known()};
 }
 
+// The submitter's claim has excluded other jobs since the submit. The claim of a collector, which has no definition,
+// may be newer than the results of a later job, so only `collect --overwrite` lets its job replace files.
+absl::Status allow_overwrite_since_submit(ResultClaim& claim) {
+  return claim.get_record().definition_digest != 0 ? claim.allow_overwrite() : absl::OkStatus();
+}
+
 // A job whose submit was incomplete runs no further task, and ends once its results are collected. Returns whether the
 // job of `claim` is such a job, which has then ended or is held.
 absl::StatusOr<bool> collect_stopped_job(const CommonArguments& common, const ResultClaim& claim) {
@@ -295,7 +301,7 @@ absl::StatusOr<bool> collect_stopped_job(const CommonArguments& common, const Re
   print_notice(fmt::format("job {} was not completely submitted; collecting its results before the resume", id));
   raise_descriptor_limit();
   HANDOFF_ASSIGN_OR_RETURN(const JobBinding binding, bind_job(*client, id, claim.get_directory(), /*overwrite=*/false));
-  HANDOFF_RETURN_IF_ERROR(binding.claim->allow_overwrite());
+  HANDOFF_RETURN_IF_ERROR(allow_overwrite_since_submit(*binding.claim));
   HANDOFF_RETURN_IF_ERROR(collect_results(*client, binding).status());
   return true;
 }
@@ -422,7 +428,7 @@ absl::StatusOr<pb::JobStatus> attach_to_job(JobSession& session, const PreparedJ
   const JobId id = claim->get_record().job;
   client.get_observer().on_notice(fmt::format("job {} is the same job and has not ended; attaching to it", id));
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client.poll_status(id, 0));
-  HANDOFF_RETURN_IF_ERROR(claim->allow_overwrite());
+  HANDOFF_RETURN_IF_ERROR(allow_overwrite_since_submit(*claim));
   HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_claimed_job(client, status, claim, prepared.manifest));
   HANDOFF_RETURN_IF_ERROR(session.set_binding(std::move(binding)));
   return status;

@@ -134,7 +134,9 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
   HANDOFF_RETURN_IF_ERROR(check_nested_metadata(directory_, *manifest_, result.path, "manifest"));
   if (claim_.get_record().may_overwrite || !has_entry(target)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
-      "{} exists and was not delivered by job {}; move it, or collect with --overwrite", target.string(), job_.job));
+      "{0} exists and was not delivered by job {1}; move it, or collect with --overwrite. `handoff cancel {1}` keeps "
+      "it and discards the job's uncollected results",
+      target.string(), job_.job));
 }
 
 absl::Status ResultDirectory::append_records(std::span<const StagedResult> results) {
