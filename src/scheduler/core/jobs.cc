@@ -9,6 +9,7 @@
 #include "scheduler/core/digests.h"
 #include "scheduler/core/held_jobs.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/missing_objects.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/takeover.h"
@@ -120,10 +121,18 @@ void stop_tasks(State& state, Job& job) {
   }
 }
 
-// During the grace period, the holder of any pending result may still report it.
+// During the grace period, the holder of any pending result may still report it. A lost result of rerun=never is
+// awaited until expire_missing_objects abandons it.
 bool may_have_collectable_results(const State& state, const Job& job) {
-  return !job.collectable_results.empty() ||
-         ((state.is_in_grace_period() || job.silent_replica_count > 0) && job.counts.pending_result_count > 0);
+  if (!job.collectable_results.empty()) return true;
+  if (job.counts.pending_result_count == 0) return false;
+  const auto is_never_result = [&](Key key) {
+    return get_job_id(key) == job.get_id() && job.is_pending_result(get_index(key)) &&
+           job.is_never_output(get_index(key));
+  };
+  return state.may_have_unprocessed_loss() || job.silent_replica_count > 0 ||
+         std::ranges::any_of(state.worklists.unconfirmed_losses, is_never_result) ||
+         std::ranges::any_of(get_missing_objects(state, job) | std::views::keys, is_never_result);
 }
 
 void limit_retention(State& state) {

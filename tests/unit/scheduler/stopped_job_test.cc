@@ -1,0 +1,78 @@
+// A job that max_failed_tasks has stopped, and the holder of its uncollected result.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "scheduler_fixture.h"
+
+namespace handoff {
+namespace {
+
+constexpr uint64_t kHolderId = 2;
+
+class StoppedJobTest : public SchedulerTest {
+ protected:
+  // Returns a few seconds after the holder is declared lost. No other worker has a copy.
+  void stop_job_and_lose_holder(std::string_view rerun_mode) {
+    const std::string job_text =
+        fmt::format(R"({{"name":"make","command":"true","rerun":"{}","outputs":["x"],"results":["x"]}})", rerun_mode) +
+        "\n" + R"({"name":"check","command":"false","retries":0})";
+    CompileOptions options;
+    options.max_failed_tasks = 1;
+    responsive_worker_ids_ = {kHolderId};
+    connect_worker(kHolderId, 2);
+    submit_job(compile_json_lines(job_text, options).value().graph);
+    advance_time(kSecond);
+    send_attempt_succeeded(kHolderId, {1, 0, 1}, {1});
+    send_attempt_finished(kHolderId, {1, 1, 1}, pb::OUTCOME_FAILED);
+    advance_time(kSecond);
+    ASSERT_EQ(get_status().state(), "collecting");
+    ASSERT_EQ(get_status().uncollected_result_count(), 1);
+    connect_worker(1);
+    responsive_worker_ids_ = {1};
+    scheduler_->handle_disconnect(kHolderId);
+    advance_time(options_.lease_us + 5 * kSecond);
+    ASSERT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
+  }
+
+  void expect_result_after_return() {
+    ASSERT_EQ(get_status().state(), "collecting");
+    pb::InventoryEntry replica;
+    to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+    replica.mutable_content()->set_size_bytes(1);
+    connect_worker(kHolderId, 2, {replica});
+    responsive_worker_ids_.insert(kHolderId);
+    advance_time(2 * options_.missing_input_timeout_us);
+    EXPECT_EQ(get_status().state(), "collecting");
+    EXPECT_EQ(get_status().uncollected_result_count(), 1);
+  }
+
+  pb::JobStatus get_status() const { return query_status(1).job_status(); }
+};
+
+TEST_F(StoppedJobTest, KeepsNeverResultUntilItsHolderReturns) {
+  stop_job_and_lose_holder("never");
+  expect_result_after_return();
+}
+
+TEST_F(StoppedJobTest, KeepsNeverResultThroughSchedulerRestart) {
+  stop_job_and_lose_holder("never");
+  restart_scheduler();
+  connect_worker(1);
+  advance_time(5 * kSecond);
+  expect_result_after_return();
+}
+
+TEST_F(StoppedJobTest, FailsAndNamesTheResultIfItsHolderStaysAway) {
+  stop_job_and_lose_holder("never");
+  advance_time(options_.missing_input_timeout_us);
+  EXPECT_EQ(get_status().state(), "failed");
+  EXPECT_THAT(get_status().errors(), testing::Contains(testing::HasSubstr("result make/x has replica_count=0")));
+}
+
+TEST_F(StoppedJobTest, DoesNotWaitForResultThatAResumeRecomputes) {
+  stop_job_and_lose_holder("consistent");
+  EXPECT_EQ(get_status().state(), "failed");
+}
+
+}  // namespace
+}  // namespace handoff
