@@ -11,3 +11,6 @@
   peer, and the task then finishes with the event `single_copy`. A scheduler restart starts that time again.
 - **Rejected on paper:** Taking the file system's size as the size of the disk. Drains, takeovers and failures for space would then
   wait for space that may never have existed.
+- **Input files:** Another tester (a model) showed that `submit` still returned with one copy of a `[files]` entry, because the fix covered
+  only `never` outputs. An upload now waits for that space too, within the same timeout per worker. So `submit` can take 10 minutes longer,
+  once, if the file exceeds the free space that the only peer has ever had.

@@ -7,9 +7,9 @@ from harness import wait_until
 
 
 @pytest.fixture
-def start_job(start_cluster):
+def start_full_cluster(start_cluster):
     def start(worker_arguments, scheduler_arguments):
-        """Returns the cluster, the id of a job whose `never` output needs the filler's space, and the filler."""
+        """Returns the cluster, and the file that fills the file system of its second worker."""
         cluster = start_cluster(worker_count=0, scheduler_arguments=scheduler_arguments)
         cluster.start_worker("--resource", "first=1")
         disk = cluster.directory / "worker-1"
@@ -19,6 +19,16 @@ def start_job(start_cluster):
         process = cluster.start_worker(*worker_arguments).process
         filler = Path(f"/proc/{process.pid}/root{disk}/filler")
         wait_until(lambda: min(worker["disk_limit_bytes"] for worker in cluster.get_json("workers")) < 10_000_000)
+        return cluster, filler
+
+    return start
+
+
+@pytest.fixture
+def start_job(start_full_cluster):
+    def start(worker_arguments, scheduler_arguments):
+        """Returns the cluster, the id of a job whose `never` output needs the filler's space, and the filler."""
+        cluster, filler = start_full_cluster(worker_arguments, scheduler_arguments)
         keys = {"outputs": ["x"], "resources": {"first": 1}}
         producer = {"name": "produce", "command": "head -c 20MB /dev/urandom > out/x", "rerun": "never", **keys}
         consumer = {"name": "consume", "command": "touch out/x", "inputs": ["produce/x"], **keys}
@@ -46,3 +56,26 @@ def test_wait_ends_if_the_file_system_stays_full(start_job):
     cluster, job_id, _ = start_job([], ["--missing-input-timeout", "20ms"])
     cluster.wait_for_task(job_id, "consume", "finished")
     assert "have one copy" in list_copy_messages(cluster, job_id)[-1]
+
+
+def write_file_job(cluster):
+    (cluster.directory / "data").write_bytes(bytes(20_000_000))
+    read = {"name": "read", "command": "true", "inputs": ["files/data"], "resources": {"absent": 1}}
+    return cluster.write_job([{"files": {"data": "data"}}, read])
+
+
+def test_submit_waits_for_the_space_of_a_second_copy(start_full_cluster):
+    cluster, filler = start_full_cluster([], [])
+    submit = cluster.spawn("submit", "submit", write_file_job(cluster))
+    wait_until(lambda: cluster.get_json("jobs"))
+    wait_until(lambda: submit.poll() is not None or list_copy_messages(cluster, 1))
+    assert submit.poll() is None
+    filler.unlink()
+    assert cluster.wait_for_command(submit) == 0
+    assert [len(entry["holders"]) for entry in cluster.get_json("objects", 1)] == [2]
+
+
+def test_submit_returns_if_the_file_system_stays_full(start_full_cluster):
+    cluster, _ = start_full_cluster([], ["--missing-input-timeout", "20ms"])
+    cluster.run("submit", write_file_job(cluster))
+    assert "of free space on worker" in list_copy_messages(cluster, 1)[0]

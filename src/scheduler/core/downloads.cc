@@ -182,9 +182,10 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
     return resume_push(state, job, get_index(key), worker);
   if (download->source == kClientSource || message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
     if (download->source == kClientSource) record_push_failure(state, worker);
+    const TimeUs started_at = download->changed_at;
     delete_replica(state, job, get_index(key), worker, DeleteReason::kIncomplete);
     if (message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
-      record_disk_error(state, worker);
+      record_disk_error(state, worker, started_at);
     }
     return;
   }

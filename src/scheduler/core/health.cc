@@ -21,6 +21,9 @@ TimeUs get_exclusion_duration(const State& state, uint32_t previous_count) {
   return state.options.lease_us * 3 / 2 << std::min(previous_count, 8U);
 }
 
+// Failures that are further apart belong to different faults.
+TimeUs get_max_streak_gap(const State& state) { return 6 * state.options.lease_us + 2 * kSilenceTimeoutUs; }
+
 void exclude_worker(State& state, WorkerEntry& worker, Exclusion exclusion, TimeUs duration_us,
                     std::string_view reason) {
   state.log_line(
@@ -139,7 +142,9 @@ void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason) 
                  state.options.lease_us / 10 << std::min(worker.health.task_exclusion_count++, 5U), reason);
 }
 
-void record_disk_error(State& state, WorkerEntry& worker) {
+void record_disk_error(State& state, WorkerEntry& worker, TimeUs started_at) {
+  // Measured at the download's start, so that retries which are slow to fail still count as one fault.
+  if (started_at >= worker.health.disk_errors_expire_at) worker.health.disk_error_count = 0;
   if (worker.health.disk_error_count++ == 0) worker.health.first_excluded_at = state.now;
   // Longer than any suspension, so that the retries of a copy renew it while the disk fails.
   worker.health.disk_errors_expire_at = state.now + 4 * state.options.lease_us;
@@ -189,8 +194,11 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
   period.count = 0;
   // If both ends work with other peers, only the path between them is broken, and relays bypass it.
   if (source.health.last_served_at > period.first_at && destination.health.last_received_at > period.first_at) return;
-  if (should_suspect_receiver(state, destination, source, cause))
-    return exclude_receiver(state, destination, source, cause);
+  const bool is_receiver_suspected = should_suspect_receiver(state, destination, source, cause);
+  // The counts of exclusions, and so first_excluded_at, outlast a repair until the next successful transfer.
+  WorkerHealth& health = (is_receiver_suspected ? destination : source).health;
+  if (period.first_at - health.excluded_until > get_max_streak_gap(state)) health.fault_recurred_at = state.now;
+  if (is_receiver_suspected) return exclude_receiver(state, destination, source, cause);
   exclude_source(state, source);
 }
 
@@ -260,7 +268,7 @@ TimeUs extend_failure_streak(const State& state, FailureStreak& streak) {
 }
 
 bool is_streak_active(const State& state, const FailureStreak& streak) {
-  return streak.last_at != 0 && state.now - streak.last_at <= 6 * state.options.lease_us + 2 * kSilenceTimeoutUs;
+  return streak.last_at != 0 && state.now - streak.last_at <= get_max_streak_gap(state);
 }
 
 void forget_transfer_failures(WorkerEntry& worker) {

@@ -18,8 +18,8 @@ inline bool has_stuck_cleanup(const WorkerEntry& worker) {
   return worker.session == SessionState::kConnecting && worker.is_unreachable();
 }
 
-// For a download that failed on the disk of its receiver.
-void record_disk_error(State& state, WorkerEntry& worker);
+// For a download that failed on the disk of its receiver. It got its source at `started_at`.
+void record_disk_error(State& state, WorkerEntry& worker, TimeUs started_at);
 // May exclude either worker.
 void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source, pb::FetchFailed::Cause cause);
 // For a download that advanced and then stalled, as on a congested link.

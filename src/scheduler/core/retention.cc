@@ -253,12 +253,14 @@ bool awaits_second_holder(State& state, const Job& job, ObjectIndex object) {
   const auto may_stay = [](const WorkerEntry& holder) {
     return holder.keeps_replicas() || holder.is_restart_expected();
   };
-  if (!job.is_never_output(object) || count_durable_copies(state, job, object, may_stay) == 2) return false;
+  if (job.can_recompute(object) || count_durable_copies(state, job, object, may_stay) == 2) return false;
+  if (!job.is_never_output(object)) return awaits_free_space(state, job, object);
   const auto may_take_copy = [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
+    const TimeUs fault_started_at = std::max(worker.health.first_excluded_at, worker.health.fault_recurred_at);
     const bool is_excluded =
         (worker.health.exclusion >= Exclusion::kFailingDownloads || worker.health.has_failing_disk(state.now)) &&
-        state.now - worker.health.first_excluded_at < get_absence_timeout(state.options);
+        state.now - fault_started_at < get_absence_timeout(state.options);
     return (worker.is_restart_expected() || (is_excluded && !worker.record.is_draining())) &&
            worker.configured_capacity_bytes >= job.get_size(object) &&
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable;

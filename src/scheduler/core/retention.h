@@ -37,7 +37,8 @@ bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object
 // Whether the object has its durable copies, or as many as the workers can give it.
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object);
 // Whether an output of rerun=never has fewer than two durable copies, and a peer that could hold the second one is
-// restarting, excluded or short of space that other programs use, for less than the absence timeout so far.
+// restarting, excluded or short of space that other programs use, for less than the absence timeout so far. An input
+// file waits only for such space.
 bool awaits_second_holder(State& state, const Job& job, ObjectIndex object);
 // Returns how many durable copies a retained object should have.
 uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex object);

@@ -126,6 +126,7 @@ struct WorkerHealth {
   Exclusion exclusion = Exclusion::kNone;
   TimeUs excluded_until = 0;
   TimeUs first_excluded_at = 0;           // For failing transfers, without a success since.
+  TimeUs fault_recurred_at = 0;           // Its latest exclusion for transfers that followed a period without failures.
   bool is_awaited_for_copies = false;     // With kFailingDownloads: objects still wait for a second copy on it.
   uint32_t task_exclusion_count = 0;      // Since its last successful attempt.
   uint32_t download_exclusion_count = 0;  // Since its last download from a peer.
