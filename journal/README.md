@@ -192,6 +192,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-drain-trusts-damaged-copy](bug-drain-trusts-damaged-copy.md) | A drain deleted the only intact copy |
 | [bug-drain-wait-approves-only-copy](bug-drain-wait-approves-only-copy.md) | `worker drain --wait` exited with 0 for a worker whose directory had the only copy |
 | [bug-drain-wait-misses-loss](bug-drain-wait-misses-loss.md) | `worker drain --wait` exited with 0 after a loss, or never returned |
+| [bug-earlier-fault-ends-copy-wait](bug-earlier-fault-ends-copy-wait.md) | An earlier fault of a peer ended the wait for a second copy |
 | [bug-empty-cell-moves-optional-file](bug-empty-cell-moves-optional-file.md) | One empty cell moved an optional file of every task |
 | [bug-event-pages-skip-rows](bug-event-pages-skip-rows.md) | `events --offset` skipped rows |
 | [bug-eviction-order](bug-eviction-order.md) | Evictions took a held job's last copy before a cache copy |
@@ -284,6 +285,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-resume-fails-in-outage](bug-resume-fails-in-outage.md) | A resume that had connected failed in a scheduler outage |
 | [bug-resume-ignores-new-file](bug-resume-ignores-new-file.md) | A resume ignored a file that appeared |
 | [bug-resume-ignores-search-path](bug-resume-ignores-search-path.md) | A resume kept results after `PATH` had selected another program |
+| [bug-resume-overwrites-after-refused-collect](bug-resume-overwrites-after-refused-collect.md) | A resume overwrote current results with those of an older job |
 | [bug-resume-overwrites-file-in-command](bug-resume-overwrites-file-in-command.md) | `--resume` replaced a file that the command reads |
 | [bug-resume-overwrites-named-result](bug-resume-overwrites-named-result.md) | A resume overwrote a result that a cell named as an input |
 | [bug-resume-overwrites-other-files](bug-resume-overwrites-other-files.md) | `--resume` overwrote inputs, other results and directories of the user |
@@ -320,6 +322,8 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-stale-worker-stops-moved-scheduler](bug-stale-worker-stops-moved-scheduler.md) | A worker that has joined an old copy stops the current scheduler once (open) |
 | [bug-stall-stops-too-much](bug-stall-stops-too-much.md) | A stall stopped more work than it had to |
 | [bug-start-on-full-disk](bug-start-on-full-disk.md) | A worker that started on a full file system counted as small |
+| [bug-stopped-job-blocks-upload](bug-stopped-job-blocks-upload.md) | The upload of a new job waits beside a stopped job (open) |
+| [bug-stopped-job-drops-result](bug-stopped-job-drops-result.md) | A stopped job deleted its uncollected results when their holder restarted |
 | [bug-stuck-cleanup-blocks-job](bug-stuck-cleanup-blocks-job.md) | A worker that stayed `connecting` blocked its jobs |
 | [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
 | [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delayed a submit by 1.2 leases |
