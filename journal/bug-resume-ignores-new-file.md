@@ -21,3 +21,12 @@ the job is held or another task of that row has a result. A cell's absent path a
 
 **Open.** `resume_ignores_env_file_that_appears`. A file that was recorded, was missing during a later job and returned unchanged
 does not outdate that job's results either.
+
+`resume_ignores_result_that_appears` and `named_result_never_becomes_current`, found by another tester (a model), are open too. The
+exemption of a result holds for every task, and only until its first delivery. It should hold always, but only for the producer and its
+ancestors. That needs a comparison by task instead of by path, and was not tried. By reasoning, exempting a result always and for every
+task would keep the outdated results of a task that reads it through its cell.
+
+**Second attempt.** That tester also showed that the first fix refused an unchanged resume after `submit` and `collect`, because the
+submit did not know the results directory, and if the cell was a dangling link to the result. Now `collect` marks the results among the
+absent paths, and links are followed. A cell that names the results directory still needs a choice once the user puts a file there.

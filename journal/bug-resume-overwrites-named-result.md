@@ -12,3 +12,13 @@ submit has named the path. A cell that has named the result from the start does 
 
 **Cost.** Such results are read once more. Release 0.4.0 did not record a cell that named a future result, so the first resume after it is
 refused if that task has changed too, until the result is deleted.
+The same holds for a path in `env` after `submit` and `collect`.
+
+**Second attempt.** Another tester, also a model, found these faults in that fix.
+
+| Fault | Fix |
+|---|---|
+| A directory in a result has no state, so it counted as absent and was overwritten | The file system decides which paths are absent |
+| So did a named directory whose only files are at result paths without a record | Such a file is protected, unless the directory is or contains the results directory |
+| `--only` of another array recorded the cell, which then was no longer new | That resume is refused too |
+| A path in `env` that named a future result had no record, so it counted as new | It gets one |

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/utf8.h"
+#include "client/named_results.h"
 #include "client/result_directory.h"
 
 namespace handoff {
@@ -104,8 +105,10 @@ absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& 
 }
 
 // For a job that was submitted without a results directory.
-absl::Status record_external_files(SchedulerClient& client, JobKey job, const fs::path& directory, Manifest* manifest) {
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files, fetch_external_files(client, job.job));
+absl::Status record_external_files(SchedulerClient& client, JobKey job, const ResultClaim& claim,
+                                   const fs::path& directory, Manifest* manifest) {
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<pb::ExternalFile> files, fetch_external_files(client, job.job));
+  HANDOFF_RETURN_IF_ERROR(mark_undelivered_results(directory, claim.get_record().result_paths, &files));
   return ResultDirectory::append_lines(directory, manifest,
                                        [&] { return format_external_lines(job.token, files, *manifest); });
 }
@@ -231,7 +234,7 @@ absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs
   // Only the submitter's claim has a definition. A held job can now be taken over from this directory.
   if (binding.claim->get_record().definition_digest == 0 &&
       (!has_job_ended(status) || (is_job_held(status) && !manifest->is_superseded.contains(binding.job))))
-    HANDOFF_RETURN_IF_ERROR(record_external_files(client, binding.job, directory, manifest.get()));
+    HANDOFF_RETURN_IF_ERROR(record_external_files(client, binding.job, *binding.claim, directory, manifest.get()));
   binding.is_read_only = is_unclaimed && has_job_ended(status);
   if (has_job_ended(status)) return binding;
   if (overwrite) HANDOFF_RETURN_IF_ERROR(check_overwritten_paths(client, binding));

@@ -11,7 +11,15 @@ namespace handoff {
 
 // Fails if a task that is not skipped would replace a recorded result that is or contains an external file of `graph`,
 // and the result has either been modified, or was made with another fingerprint before any job named that file.
+// The latter also holds for a skipped task. Also fails for an unrecorded file at a result path in an external
+// directory.
 absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>& is_skipped, const Manifest& manifest,
                                  const std::filesystem::path& results_directory);
+
+// Gives the size kUndeliveredResult to the absent `files` that are or lie in one of `result_paths`, which are relative
+// to `results_directory`. A submit without a results directory cannot do that.
+absl::Status mark_undelivered_results(const std::filesystem::path& results_directory,
+                                      const std::vector<std::string>& result_paths,
+                                      std::vector<pb::ExternalFile>* files);
 
 }  // namespace handoff

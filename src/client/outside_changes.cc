@@ -1,6 +1,20 @@
 #include "client/outside_changes.h"
 
 namespace handoff {
+namespace {
+
+// If `job` was submitted without a results directory, only `manifest` knows which of its absent paths are results.
+std::vector<pb::ExternalFile> list_compared_files(const HeldJob& job, const Manifest& manifest) {
+  std::vector<pb::ExternalFile> files = job.external_files;
+  std::erase_if(files, [&](const pb::ExternalFile& file) {
+    const auto record = manifest.external_files.find(file.path());
+    return ExternalFileState::from_proto(file).is_absent() && record != manifest.external_files.end() &&
+           record->second.size_bytes == kUndeliveredResult;
+  });
+  return files;
+}
+
+}  // namespace
 
 OutsideChanges::OutsideChanges(const JobGraph& graph, const Manifest& manifest, VariableChoices choices,
                                const std::optional<HeldJob>& job)
@@ -10,7 +24,9 @@ OutsideChanges::OutsideChanges(const JobGraph& graph, const Manifest& manifest, 
       job_(job ? &*job : nullptr),
       job_token_(job ? shorten_token(job->token) : 0),
       manifest_changes_(graph, find_external_revisions(graph, manifest), choices_),
-      job_changes_(graph, job ? find_external_revisions(graph, job->external_files) : ExternalRevisions(), choices_),
+      job_changes_(graph,
+                   job ? find_external_revisions(graph, list_compared_files(*job, manifest)) : ExternalRevisions(),
+                   choices_),
       spellings_(list_spellings(graph)) {}
 
 void OutsideChanges::set_environment(EnvironmentDigests environment) {

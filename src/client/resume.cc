@@ -113,7 +113,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   if (options.reads_results) HANDOFF_RETURN_IF_ERROR(check_command_sources(results_directory, *manifest, *job.graph));
   const ResumePlan plan(graph, *manifest, results_directory, options, job.is_selected);
   if (options.reads_results)
-    HANDOFF_RETURN_IF_ERROR(check_named_results(*job.graph, plan.get_skipped_tasks(), *manifest, results_directory));
+    HANDOFF_RETURN_IF_ERROR(check_named_results(graph, plan.get_skipped_tasks(), *manifest, results_directory));
   ResumedJob resumed{.job = job,
                      .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
                      .current_result_count = plan.count_current_results(),

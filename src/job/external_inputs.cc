@@ -18,6 +18,7 @@
 #include "base/file_time.h"
 #include "base/parallel.h"
 #include "base/random.h"
+#include "job/local_files.h"
 #include "job/names.h"
 #include "job/sample_sheet.h"
 #include "job/shell_branches.h"
@@ -81,7 +82,8 @@ bool is_in_result(fs::path location, const PathSet& result_paths) {
 void read_directory_state(const fs::path& directory, const PathSet& result_paths, ExternalFileRecord* file) {
   std::error_code error;
   const fs::path root = fs::canonical(directory, error);
-  if (!root.has_relative_path() || is_in_result(root, result_paths)) return;
+  if (is_in_result(root, result_paths)) file->size_bytes = kUndeliveredResult;
+  if (!root.has_relative_path() || file->size_bytes == kUndeliveredResult) return;
   std::string listing;
   size_t entry_count = 0;
   PathSet visited_paths;
@@ -116,8 +118,7 @@ void read_file_state(const std::string& path, absl::FunctionRef<const PathSet&()
                      ExternalFileRecord* file) {
   struct stat status;
   if (stat(path.c_str(), &status) != 0) {
-    if (std::error_code error; is_in_result(fs::weakly_canonical(path, error), get_result_paths()))
-      file->size_bytes = kUndeliveredResult;
+    if (is_in_result(resolve_links(path), get_result_paths())) file->size_bytes = kUndeliveredResult;
     return;
   }
   if (S_ISDIR(status.st_mode)) read_directory_state(path, get_result_paths(), file);
@@ -163,7 +164,7 @@ StringId append_string(std::string_view text, GraphData* data) {
   return data->string_offsets.size() - 2;
 }
 
-// Appends only the paths of `env` and of commands that have a state.
+// Appends only the paths of `env` and of commands that have a state or name a result.
 std::vector<ExternalFileRecord> read_path_states(const std::string& results_directory, GraphData* data) {
   absl::flat_hash_set<std::string_view> known_paths;
   std::vector<ExternalFileRecord> files;
@@ -200,10 +201,12 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
         index < value_count ? std::string(data->get_string(files[index].path)) : other_paths[index - value_count],
         get_result_paths, &files[index]);
   });
+  const auto is_absent = [](const ExternalFileRecord& file) {
+    return file.modified_at_ns == 0 && file.size_bytes != kUndeliveredResult;
+  };
   for (size_t index = value_count; index < files.size(); ++index) {
-    if (files[index].modified_at_ns != 0) files[index].path = append_string(other_paths[index - value_count], data);
+    if (!is_absent(files[index])) files[index].path = append_string(other_paths[index - value_count], data);
   }
-  const auto is_absent = [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; };
   files.erase(std::remove_if(files.begin() + static_cast<ptrdiff_t>(value_count), files.end(), is_absent), files.end());
   return files;
 }

@@ -84,6 +84,23 @@ std::string resolve_path(const std::string& job_path, std::string_view path) {
   return std::filesystem::path(job_path).parent_path() / path;
 }
 
+std::string resolve_links(const std::string& path) {
+  namespace fs = std::filesystem;
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  fs::path location = fs::weakly_canonical(path, error);
+  for (int link_count = 0; link_count < kMaxLinkCount; ++link_count) {
+    fs::path entry = location;
+    while (entry.has_relative_path() && !fs::exists(fs::symlink_status(entry, error))) entry = entry.parent_path();
+    const fs::path target = fs::read_symlink(entry, error);
+    if (error) return location;
+    const fs::path resolved = entry.parent_path() / target;
+    location =
+        fs::weakly_canonical(entry == location ? resolved : resolved / location.lexically_relative(entry), error);
+  }
+  return "";
+}
+
 absl::Status check_upload(const std::string& path) {
   struct stat status;
   if (stat(path.c_str(), &status) != 0 || access(path.c_str(), R_OK) != 0) return make_errno_status(errno, path);

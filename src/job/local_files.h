@@ -19,6 +19,9 @@ absl::StatusOr<std::string> read_limited_file(const std::string& path, uint64_t 
 // Returns `path` relative to the directory of the job file `job_path`, unless it is absolute.
 std::string resolve_path(const std::string& job_path, std::string_view path);
 
+// Like weakly_canonical, but also follows dangling symbolic links. Returns an empty string after an error.
+std::string resolve_links(const std::string& path);
+
 // Fails unless `path` is a readable regular file or directory. Follows symbolic links.
 absl::Status check_upload(const std::string& path);
 
