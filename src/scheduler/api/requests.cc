@@ -108,7 +108,6 @@ void RequestHandler::handle_request(ConnectionId connection, const pb::ClientReq
 }
 
 void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::ClientReply* reply) {
-  if (request.is_retired()) return core_.retire_worker(request.name());
   auto& workers = *reply->mutable_draining_workers() = request.followed_workers();
   if (workers.empty()) {
     const auto kill_after_ms = request.has_kill_after_ms() ? std::optional(request.kill_after_ms()) : std::nullopt;

@@ -59,14 +59,6 @@ void record_location(State& state, const WorkerEntry& worker, uint64_t location_
   }
 }
 
-void record_retirement(State& state, std::string_view name) {
-  for (const auto& worker : state.workers) {
-    if (worker->get_name() != name || worker->connection != 0 || (!worker->is_live() && !worker->record.is_absent()))
-      continue;
-    update_worker_record(state, *worker, [](pb::WorkerRecord& record) { record.set_is_replaced(true); });
-  }
-}
-
 void restore_absences(State& state) {
   for (const auto& worker : state.workers) {
     if (worker->record.first_unknown_job() == 0) {

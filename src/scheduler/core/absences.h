@@ -15,8 +15,6 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained);
 // Journals where `worker` runs. If its directory is new there, the worker that had that location cannot return, as
 // after the exchange of a disk, and so is not absent.
 void record_location(State& state, const WorkerEntry& worker, uint64_t location_id);
-// Journals that the disconnected workers named `name` are not absent, until they connect again.
-void record_retirement(State& state, std::string_view name);
 // After a scheduler restart, each journaled absence gets the whole timeout. A worker that exited in mid-drain under an
 // earlier release, which journaled no absences, becomes absent.
 void restore_absences(State& state);

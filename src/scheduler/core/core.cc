@@ -219,8 +219,6 @@ void Core::drain_worker(WorkerIndex worker, std::optional<uint64_t> kill_after_m
   start_drain(state_, state_.get_worker(worker), kill_after_ms);
 }
 
-void Core::retire_worker(std::string_view name) { record_retirement(state_, name); }
-
 void Core::request_uploads(ConnectionId connection, const pb::UploadRequest& request, pb::ClientReply* reply) {
   notify_policy();  // It suggests the targets.
   Job* job = state_.find_live_job(request.job());

@@ -37,7 +37,6 @@ class Core {
   void abandon_submit(const std::string& token);
   void cancel_job(JobId id);
   void drain_worker(WorkerIndex worker, std::optional<uint64_t> kill_after_ms);
-  void retire_worker(std::string_view name);
   void request_uploads(ConnectionId connection, const pb::UploadRequest& request, pb::ClientReply* reply);
   void confirm_deliveries(const pb::CollectRequest& request);
   // Returns whether `request` is from the job's collector.
