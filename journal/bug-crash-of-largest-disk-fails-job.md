@@ -15,10 +15,14 @@ stall, for ten minutes after an ordinary crash.
 **Cost:** A job that fits nowhere fails up to ten minutes later if the largest disk has just been lost. The wait is not journaled, so a
 scheduler restart ends it. A job that needs the sum of equal disks is not covered.
 
-**Open:** A second tester, also a model, found three gaps, which 0.4.0 has too. Their scripts are in `tests/known_bugs/space`.
+**Second fix:** A second tester, also a model, found that the waiting job still gave up the second copy of a `rerun = "never"` output,
+as in 0.4.0, so one further loss destroyed the output. `resolve_shortage` now withholds that one step during the wait, which can delay a
+job that needs it by ten minutes. The test is `SmallPeerTest.JobKeepsBothCopiesOfANeverOutputWhileTheLargestDiskIsLost`.
 
-- `wait_for_lost_disk_risks_never_output`: the wait only keeps the job from failing, so the job still gives up the second copy of a
-  `rerun = "never"` output.
-- `unusable_large_disk_ends_wait`: `get_stall_rules` compares the lost disk with those of all workers, also of one that has too few CPUs
-  for the task. No fix was tried.
-- `crash_of_large_worker_refuses_submit`: `check_upload_size` counts only live workers. No fix was tried.
+**Open:** That tester found three more gaps, which 0.4.0 has too. No fix was tried. The scripts are in `tests/known_bugs/space`.
+
+- `unusable_large_disk_ends_wait`: the lost disk is compared with those of all workers, also of one that has too few CPUs for the task.
+  The second fix uses the same comparison.
+- `crash_of_large_worker_refuses_submit`: `check_upload_size` counts only live workers.
+- Without a script: during the wait, `get_min_attempt_bytes` ignores a `disk` hint that exceeds every live disk. So a `rerun = "never"`
+  task can start on a worker that is too small, and its command runs twice.

@@ -12,6 +12,7 @@ drain still waits for its last copy.
 
 **Cost:** None measured.
 
-**Open:** A second tester, also a model, found a regression, `tests/known_bugs/space/drain_copies_one_file_for_ever.py`. If the peer has
-space for either the output or a copy that the drain has moved there, the job hangs, where 0.4.0 failed it. By the code, the last resort
-evicts that copy, and the drain restores it before the output gets the space.
+**Regression:** A second tester, also a model, found that the job hung if the peer had space for either the output or a copy that the
+drain had moved there. In the last resort, `lacks_copy_target` evicted that copy, and the drain restored it before the output got the
+space. `unblock_saving_tasks` now starts the output's copy in the same step. The test is
+`SmallPeerTest.NeverOutputTakesTheSpaceOfACopyThatADrainHasMoved`.

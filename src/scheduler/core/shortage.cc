@@ -1,6 +1,7 @@
 #include "scheduler/core/shortage.h"
 
 #include "base/units.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
@@ -391,9 +392,13 @@ bool unblock_saving_tasks(State& state) {
     bool can_finish = true;
     for (const ObjectIndex output : job.get_outputs(task)) {
       if (is_saved(state, job, output)) continue;
-      const bool is_blocked = count_safe_copies(state, job, output) == 1 && lacks_copy_target(state, job, output);
+      const bool has_one_copy = count_safe_copies(state, job, output) == 1;
+      const bool is_blocked = has_one_copy && lacks_copy_target(state, job, output);
+      // That search may have evicted a copy that is redundant only while a drain is paused. Unless the output takes the
+      // space now, the drain restores that copy.
+      const bool must_copy_now = has_one_copy && state.stall.is_last_resort && !has_required_copies(state, job, output);
       const EvictionCost max_cost = job.is_never_output(output) ? EvictionCost::kFileCopy : EvictionCost::kMirrorCopy;
-      if (is_blocked && add_durable_copy(state, job, output, kNone, max_cost)) return true;
+      if ((is_blocked || must_copy_now) && add_durable_copy(state, job, output, kNone, max_cost)) return true;
       can_finish &= is_blocked && can_release_copy(state, job, output);
     }
     if (!can_finish) continue;
@@ -444,7 +449,10 @@ bool resolve_shortage(State& state, bool may_fail) {
   };
   std::vector<Job*> blocked_jobs = jobs;
   if (is_deadlocked(state, jobs)) {
-    const bool may_risk = std::ranges::any_of(jobs, [&](const Job* job) { return must_finish(state, *job); });
+    // The return of a crashed worker with a larger disk may end the deadlock without that risk.
+    const bool may_risk =
+        std::cmp_less_equal(get_largest_lost_disk_bytes(state), state.admission.largest_limit_bytes) &&
+        std::ranges::any_of(jobs, [&](const Job* job) { return must_finish(state, *job); });
     if (apply_step(state, jobs, delete_rewritten_outputs) || (may_risk && apply_step(state, jobs, risk_never_outputs)))
       return true;
     if (apply_step(state, jobs, undercut_hints)) return true;

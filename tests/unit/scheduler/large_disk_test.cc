@@ -7,6 +7,8 @@
 namespace handoff {
 namespace {
 
+using testing::Contains;
+using testing::Not;
 using testing::SizeIs;
 
 const TimeUs kAbsenceTimeoutUs = get_absence_timeout(SchedulerOptions());
@@ -110,6 +112,128 @@ TEST_F(LargeDiskTest, OutputThatCannotBeRecomputedIsSavedOnADrainingWorker) {
   ASSERT_EQ(get_job_state(), "running");
   finish_large_attempt({});
   EXPECT_EQ(get_job_state(), "finished");
+}
+
+// All workers share one machine, where a job may give up a second copy in order to finish. Worker 1 completes each
+// download at once.
+class SmallPeerTest : public SchedulerTest {
+ protected:
+  static constexpr uint64_t kLargeId = 2;
+  static constexpr uint64_t kLargeLimitBytes = 8 * kDiskLimitBytes;
+
+  void start_worker(uint64_t worker_id, uint32_t cpus, uint64_t limit_bytes) {
+    pb::WorkerMessage message;
+    pb::Hello& hello = *message.mutable_hello();
+    hello.set_protocol_version(kProtocolVersion);
+    hello.set_worker_id(worker_id);
+    hello.set_machine_id(1);
+    hello.set_data_address("w" + std::to_string(worker_id) + ":1");
+    hello.set_incarnation(++session_epochs_[worker_id]);
+    hello.set_name(std::to_string(worker_id));
+    hello.set_cpus(cpus);
+    hello.set_disk_limit_bytes(limit_bytes);
+    send_message(worker_id, message);
+    message.mutable_ready();
+    send_message(worker_id, message);
+    limit_bytes_by_worker_[worker_id] = limit_bytes;
+  }
+
+  void run_for(TimeUs duration_us) {
+    responsive_worker_ids_.clear();
+    for (const TimeUs end = now_ + duration_us; now_ < end;) {
+      pb::WorkerMessage message;
+      for (const auto& [worker_id, limit_bytes] : limit_bytes_by_worker_) {
+        message.mutable_heartbeat()->set_disk_limit_bytes(limit_bytes);
+        send_message(worker_id, message);
+      }
+      for (const pb::SchedulerMessage& command : advance_time(Scheduler::kTickIntervalUs)) {
+        std::ranges::copy(command.delete_replicas().objects(), std::back_inserter(deleted_objects_));
+        if (!command.has_fetch()) continue;
+        ++download_count_;
+        *message.mutable_fetch_finished()->mutable_id() = command.fetch().id();
+        message.mutable_fetch_finished()->set_fetch_id(command.fetch().fetch_id());
+        send_message(1, message);
+      }
+    }
+  }
+
+  void finish_attempt(uint64_t worker_id, const std::vector<uint64_t>& output_sizes) {
+    ASSERT_THAT(assigned_attempts_[worker_id], SizeIs(1));
+    send_attempt_succeeded(worker_id, from_proto(std::exchange(assigned_attempts_[worker_id], {})[0]), output_sizes);
+  }
+
+  std::map<uint64_t, uint64_t> limit_bytes_by_worker_;  // Of the running workers.
+  int download_count_ = 0;                              // On worker 1.
+  std::vector<ObjectIndex> deleted_objects_;            // On worker 1.
+};
+
+TEST_F(SmallPeerTest, JobKeepsBothCopiesOfANeverOutputWhileTheLargestDiskIsLost) {
+  constexpr uint64_t kProducerId = 3;
+  constexpr ObjectIndex kNeverOutput = 0;  // acquire/x
+  start_worker(1, 1, kDiskLimitBytes);
+  start_worker(kProducerId, 2, 700'000'000);
+  submit_job(compile_json_lines(
+                 R"({"name":"acquire","command":"true","outputs":["x","y"],"cpus":2,"disk":610000000,"rerun":"never"}
+{"name":"prepare","command":"true","inputs":["acquire/y"],"outputs":["x"],"cpus":2,"disk":1000}
+{"name":"align","command":"true","inputs":["prepare/x"],"outputs":["x"],"disk":900000000}
+{"name":"reduce","command":"true","inputs":["acquire/x","align/x"],"disk":1000})")
+                 .value()
+                 .graph);
+  run_for(10 * kSecond);
+  finish_attempt(kProducerId, {600'000'000, 1});
+  run_for(10 * kSecond);
+  ASSERT_EQ(download_count_, 2);
+  start_worker(kLargeId, 1, kLargeLimitBytes);
+  run_for(kSecond);
+  limit_bytes_by_worker_.erase(kLargeId);
+  scheduler_->handle_disconnect(kLargeId);
+  run_for(2 * options_.lease_us);
+  finish_attempt(kProducerId, {1});
+  for (const TimeUs end = now_ + kAbsenceTimeoutUs / 2; now_ < end; run_for(kSecond)) {
+    for (const uint64_t worker_id : {uint64_t{1}, kProducerId}) {
+      for (const pb::AttemptId& id : std::exchange(assigned_attempts_[worker_id], {})) {
+        pb::WorkerMessage message;
+        *message.mutable_attempt_finished()->mutable_id() = id;
+        message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_DISK_FULL);
+        message.mutable_attempt_finished()->set_peak_disk_bytes(750'000'000);
+        send_message(worker_id, message);
+      }
+    }
+  }
+  EXPECT_THAT(deleted_objects_, Not(Contains(kNeverOutput)));
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+  // The wait ends with the absence timeout.
+  run_for(kAbsenceTimeoutUs);
+  EXPECT_THAT(deleted_objects_, Contains(kNeverOutput));
+  EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
+}
+
+TEST_F(SmallPeerTest, NeverOutputTakesTheSpaceOfACopyThatADrainHasMoved) {
+  start_worker(kLargeId, 1, kLargeLimitBytes);
+  submit_job(compile_json_lines(R"({"name":"reference","command":"true","outputs":["x"],"disk":1200000000}
+{"name":"align","command":"true","inputs":["reference/x"],"outputs":["x"],"disk":700000000}
+{"name":"acquire","command":"true","inputs":["reference/x","align/x"],"outputs":["x"],"disk":600000000,"rerun":"never"}
+{"name":"reduce","command":"true","inputs":["reference/x","align/x","acquire/x"],"disk":1000})")
+                 .value()
+                 .graph);
+  for (const uint64_t size_bytes : {1'150'000'000, 650'000'000}) {
+    run_for(kSecond);
+    finish_attempt(kLargeId, {size_bytes});
+  }
+  run_for(kSecond);
+  start_worker(1, 1, kDiskLimitBytes);
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_drain_worker()->set_name(std::to_string(kLargeId));
+  scheduler_->handle_client_request(kClientConnection, request);
+  run_for(10 * kSecond);
+  ASSERT_EQ(download_count_, 1);
+  finish_attempt(kLargeId, {550'000'000});
+  run_for(120 * kSecond);
+  EXPECT_EQ(download_count_, 2);
+  finish_attempt(kLargeId, {});
+  run_for(10 * kSecond);
+  EXPECT_EQ(query_status(1).job_status().state(), "finished");
 }
 
 }  // namespace
