@@ -33,3 +33,18 @@ A tester, which is a model, found three. In each, the journal that loses is kept
 - `diverged_single_journal_wins_restart`: a journal without a generation is ordered by position alone, so the longer of two diverged ones wins.
 - `stale_reservation_confirms_abandoned_journal`: a member keeps the `group-generation` of an abandoned history after it has fetched the
   current journal, and that number counts as its vote for the abandoned one.
+
+**Third fix:** Each case is now a refusal. A single scheduler's journal does not supersede a longer one of the generation that it ended;
+the documented way back chooses the longest. A journal that was never in a group conflicts with one whose oldest ancestor is shorter.
+A reservation does not count if the member's own journal is known to have another history.
+
+**Test:** The last four cases of `JournalComparisonTest`, and
+`test_journal_of_a_single_scheduler_conflicts_with_longer_ones_of_the_group_before_it`. That test used to expect that the single
+scheduler's journal wins, but its directories cannot be told from those of the first case.
+
+**Cost:** After a single scheduler has run on a lagging member's directory, the other two must start on empty ones.
+
+**Open:** `longer_ended_copy_supersedes_live_generation`: the single scheduler still wins if it has written at least as many records as
+the other two members meanwhile. The positions are then those of a correct way back. A fix must store the position at which the single
+scheduler began, which changes a stored format and was not tried. From reading the code, a stale reservation also still counts if the
+abandoned history has had a single scheduler or over 16 generations, because its ancestors then prove no other history.

@@ -13,6 +13,6 @@ directly would be wrong: a backup from before the group that has begun to catch 
 
 **Test:** `test_leader_with_a_slow_disk_completes_its_journal_when_it_stops`,
 `test_refusal_of_a_single_scheduler_identifies_the_newest_journal` and
-`test_journal_of_a_single_scheduler_outranks_longer_ones_of_the_group_before_it`.
+`test_journal_of_a_single_scheduler_conflicts_with_longer_ones_of_the_group_before_it`.
 
 **Cost:** A stop waits for one more write, and the procedure has one more step.

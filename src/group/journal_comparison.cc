@@ -67,6 +67,8 @@ bool supersedes_journal(const pb::JournalVersion& newest, const pb::JournalVersi
              return ancestor.ended_generation() >= other.ended_generation();
            });
   }
+  // The other members may have continued the generation while the single scheduler ran.
+  if (newest.ended_generation() == other.generation() && newest.position() < other.position()) return false;
   if (other.generation_id() == 0 || is_same_generation(newest, other)) return true;
   // A single scheduler ends the generation of its journal, and later ones that the member had joined but not fetched.
   bool can_end_other = newest.ancestors_size() < kMaxAncestorCount;
@@ -79,11 +81,24 @@ bool supersedes_journal(const pb::JournalVersion& newest, const pb::JournalVersi
   return can_end_other && newest.generation() == 0;
 }
 
+// Whether `single` has never been in a group, and has continued past the position at which the groups of `other` began.
+// Either one may be the abandoned history, however many members have it.
+bool has_diverged_before_group(const pb::JournalVersion& single, const pb::JournalVersion& other) {
+  if (get_last_generation(single) != 0 || !single.ancestors().empty()) return false;
+  if (other.ancestors().empty() || other.is_outdated()) return false;
+  const uint64_t base_position = other.ancestors(0).position();  // 0: unknown, or the group began empty.
+  return base_position != 0 && single.position() > base_position;
+}
+
 // Whether a second member shows that the history of `newest` went on after the last generation of `other`.
 bool is_confirmed(const pb::JournalVersion& newest, const pb::MemberStatus& other, const pb::MemberStatus& third) {
   const uint64_t other_number = get_last_generation(other.journal());
   if (other_number >= get_last_generation(newest)) return false;
-  return std::max(get_reserved_number(other), get_reserved_number(third)) >= get_last_generation(newest) ||
+  // A member keeps the number that it reserved in an abandoned history when it fetches another history's journal.
+  const auto has_joined_newest = [&](const pb::MemberStatus& status) {
+    return get_reserved_number(status) >= get_last_generation(newest) && !bypasses_generation(newest, status.journal());
+  };
+  return has_joined_newest(other) || has_joined_newest(third) ||
          (third.journal().generation() > other_number && continues_generation(newest, third.journal()));
 }
 
@@ -116,14 +131,16 @@ absl::StatusOr<pb::JournalVersion> choose_base(const std::array<pb::MemberStatus
   for (size_t offset = 1; offset < kGroupSize; ++offset) {
     const size_t index = (base_index + offset) % kGroupSize;
     const size_t third_index = (index + offset) % kGroupSize;
-    if (!is_candidate(index) || supersedes_journal(base, get_journal(index)) ||
-        is_confirmed(base, statuses[index], statuses[third_index]))
+    if (!is_candidate(index)) continue;
+    const pb::JournalVersion& other = get_journal(index);
+    if (!has_diverged_before_group(base, other) && !has_diverged_before_group(other, base) &&
+        (supersedes_journal(base, other) || is_confirmed(base, statuses[index], statuses[third_index])))
       continue;
     return absl::FailedPreconditionError(fmt::format(
         "the journals of {} and {} may have different histories, and {} does not show which is current. The group "
-        "waits and changes no journal. Keep the --state-directory of the member that has served last, and restart the "
-        "other two with empty ones; see docs/failover.md",
-        describe_journal(base_index, base), describe_journal(index, get_journal(index)),
+        "waits and changes no journal. Keep the newest --state-directory of the history that is to continue, and "
+        "restart the other two with empty ones; see docs/failover.md",
+        describe_journal(base_index, base), describe_journal(index, other),
         describe_journal(third_index, get_journal(third_index))));
   }
   return base;

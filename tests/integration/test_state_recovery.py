@@ -272,16 +272,23 @@ def test_refusal_of_a_single_scheduler_identifies_the_newest_journal(group):
     assert list_job_names(group.cluster) == ["early"] + ["late"] * 5
 
 
-def test_journal_of_a_single_scheduler_outranks_longer_ones_of_the_group_before_it(group):
+def test_journal_of_a_single_scheduler_conflicts_with_longer_ones_of_the_group_before_it(group):
     lagging, _ = stop_group_with_lagging_member(group)
     start_single_scheduler(group, lagging)
     submit_job(group.cluster, "single")
     group.kill_members(lagging)
     group.write_access_file(group.cluster.access_file, group.addresses)
     group.start_members()
+    logs = [f"member-{index}" for index in MEMBERS]
+    wait_until(lambda: all("may have different histories" in group.cluster.read_log(name) for name in logs))
+    assert list_replaced_journals(group) == []
+    others = set(MEMBERS) - {lagging}
+    group.kill_members(*others)
+    for index in others:
+        group.replace_directory(index, None)
+    group.start_members(*others)
     group.wait_for_all_members()
     assert list_job_names(group.cluster) == ["early", "single"]
-    assert len(list_replaced_journals(group)) == 2
 
 
 def test_returning_member_keeps_records_that_the_group_lacks(group):

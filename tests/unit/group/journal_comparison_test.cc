@@ -106,5 +106,57 @@ TEST_F(JournalComparisonTest, SingleSchedulerSupersedesTheGroupThatItEnded) {
   }
 }
 
+TEST_F(JournalComparisonTest, RefusesASingleSchedulerThatIsBehindTheGenerationThatItEnded) {
+  const pb::JournalVersion single = end_group(current_, current_.generation());
+  pb::JournalVersion continued = current_;
+  continued.set_position(single.position() + 1);
+  expect_base({single, continued, continued}, nullptr);
+  expect_base({single, continued, empty_}, nullptr);
+  // A member of an earlier generation may have records that were never acknowledged.
+  pb::JournalVersion earlier = common_;
+  earlier.set_position(single.position() + 1);
+  expect_base({single, earlier, current_}, &single);
+}
+
+TEST_F(JournalComparisonTest, RefusesASingleSchedulerThatContinuedPastItsConversion) {
+  pb::JournalVersion single;
+  single.set_generation_id(99);
+  single.set_position(5);
+  const pb::JournalVersion group = add_generations(single, 1);
+  for (const uint64_t position : {single.position() + 1, group.position() + 1}) {
+    pb::JournalVersion diverged = single;
+    diverged.set_position(position);
+    expect_base({diverged, group, group}, nullptr);
+    expect_base({diverged, group, empty_}, nullptr);
+  }
+}
+
+TEST_F(JournalComparisonTest, BackupFromBeforeAConversionIsNeverRefused) {
+  pb::JournalVersion single;
+  single.set_generation_id(99);
+  single.set_position(5);
+  pb::JournalVersion backup = single;
+  backup.set_generation_id(98);
+  const pb::JournalVersion ended = end_group(add_generations(single, 1), 1);
+  for (const uint64_t position : {single.position() - 1, single.position()}) {
+    backup.set_position(position);
+    for (int count = 1; count <= kMaxAncestorCount + 2; ++count) {
+      for (const pb::JournalVersion& newest : {add_generations(single, count), add_generations(ended, count)}) {
+        expect_base({newest, backup, empty_}, &newest);
+      }
+    }
+  }
+}
+
+TEST_F(JournalComparisonTest, ReservationOfAMemberWithAnotherHistoryConfirmsNothing) {
+  const pb::JournalVersion abandoned = add_generations(common_, 2, 2);
+  expect_base({abandoned, empty_, current_}, nullptr, /*reserved_number=*/abandoned.generation());
+  // This member has joined the next generation of its own history, whose base lacks its last record.
+  const pb::JournalVersion newest = add_generations(current_, 1);
+  pb::JournalVersion longer = current_;
+  longer.set_position(current_.position() + 1);
+  expect_base({newest, empty_, longer}, &newest, /*reserved_number=*/newest.generation());
+}
+
 }  // namespace
 }  // namespace handoff

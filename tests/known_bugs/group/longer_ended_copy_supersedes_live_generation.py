@@ -1,7 +1,7 @@
-"""A member's directory on which a single scheduler has run replaces the later records of the other two members.
+"""A member's directory on which a single scheduler has written more records replaces those of the other two members.
 
-The member is stopped and its directory is opened by a single scheduler at another address, as in a restore drill.
-The other two acknowledge more jobs. Then all three restart. The control leaves the single scheduler out.
+The member is stopped and its directory is opened by a single scheduler at another address, which accepts 12 jobs.
+The other two acknowledge one job. Then all three restart. The control leaves the single scheduler out.
 """
 
 from scenario import IS_CONTROL, Group, holds_within, run_scenario, wait_until
@@ -23,10 +23,11 @@ def check_restart(cluster):
         options = ["--state-directory", group.directories[2], "--access", access_file]
         single = cluster.spawn("single", "scheduler", *options)
         wait_until(lambda: cluster.run("jobs", "--access", access_file, exit_code=None).returncode == 0)
+        for _ in range(12):
+            cluster.submit(JOB.format(name="abandoned"), "--access", access_file)
         single.terminate()
         single.wait()
-    for _ in range(10):
-        cluster.submit(JOB.format(name="current"))
+    cluster.submit(JOB.format(name="current"))
     group.kill_members(0, 1)
     group.start_members()
     if not holds_within(lambda: "leader" in group.get_states(), 15):
@@ -35,7 +36,7 @@ def check_restart(cluster):
     group.wait_for_all_members()
     print("kept:", [path.name for path in cluster.directory.glob("*/journal-replaced-*")])
     names = sorted({job["name"] for job in cluster.get_json("jobs")})
-    return "current" not in names and f"the group has dropped 10 acknowledged jobs, and has names={names}"
+    return "current" not in names and f"the group has dropped the acknowledged job 'current', and has names={names}"
 
 
 run_scenario(check_restart)
