@@ -151,3 +151,15 @@ These promises are weaker:
 
 The new process tests were read for races, and none needed a change. Those with short leases, restarts or background processes passed
 4 to 10 times each on a loaded machine, many with five to ten copies on two cores. `test_closed_ports.py`, whose lease is 300 ms, did so with both sanitizers.
+
+## Checks that changed after the third review
+
+A model that wrote none of these changes read them.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `dbf9224` | A single scheduler's journal no longer outranks longer ones of its group | The old test expected the bug. The new one asserts the refusal, that no journal is replaced, and the same jobs after the remedy. As strict |
+| `3b6b3b5` | `test_job_does_not_wait_for_an_omitted_worker` is deleted | Weaker, because its fix is undone. `restart_with_fewer_workers_stalls_job` shows the bug |
+| `2b479c8` | The test of a moved member starts its group | Same assertions. The move of a stopped member is now allowed |
+| `190d6bc` | 11 attempts after a report of another full device | As before `545f150` |
+| `3b34a29` | The failing filter in a container runs for 3 s | Weaker. One that fails within 1 s passes for `grep` again, which the README lists |
