@@ -327,6 +327,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-stuck-cleanup-blocks-job](bug-stuck-cleanup-blocks-job.md) | A worker that stayed `connecting` blocked its jobs |
 | [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
 | [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delayed a submit by 1.2 leases |
+| [bug-submit-waits-for-hung-mount](bug-submit-waits-for-hung-mount.md) | A submit waits for a hung mount that a command names (open) |
 | [bug-survivor-lacks-records](bug-survivor-lacks-records.md) | Recovery from one survivor can lose the last records |
 | [bug-swarm-downloads-twice](bug-swarm-downloads-twice.md) | The members of a swarm downloaded an object twice after one of them died |
 | [bug-swarm-forgets-owners](bug-swarm-forgets-owners.md) | A swarm on slow links forgot the owners of its ranges |
