@@ -69,11 +69,12 @@ struct JobHistory {
   // By task, the time of each failure that the journal counts, including those of attempts that did not start.
   std::vector<std::vector<TimeUs>> failure_times;
   ContentMap collected_results;
-  std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.
-  std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again.
-  std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
-  std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
-  std::set<TaskIndex> rewritten_tasks;          // Their stored outputs have yielded to their reruns.
+  std::map<TaskIndex, TimeUs> rerun_commit_times;  // When each task's latest rerun was committed.
+  std::map<ObjectIndex, TimeUs> release_times;     // When each object last stopped being needed.
+  std::map<ObjectIndex, TimeUs> reuse_times;       // When it was needed again.
+  std::set<ObjectIndex> reopened_objects;          // Unneeded after the turn's last commit, or at its start.
+  std::set<TaskIndex> unadmitted_tasks;  // The current scheduler process has discarded their outputs for space.
+  std::set<TaskIndex> rewritten_tasks;   // Their stored outputs have yielded to their reruns.
   // Adopted without a holder, while a worker was expected to return with replicas, and without two copies since.
   std::set<ObjectIndex> absent_objects;
   std::set<ObjectIndex> thinned_objects;  // The scheduler has at some time chosen to keep fewer than two copies.

@@ -178,6 +178,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   } else if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
     check_commit(job, task, previous);
     job.reopened_objects.clear();
+    if (row.rerun_count > 0) job.rerun_commit_times[task] = world_.get_time();
   } else if (previous.state == TaskState::kAssigned && !previous.is_revoked &&
              (row.state != TaskState::kAssigned || row.is_revoked)) {
     check_discarded_attempt(job, task, previous.attempt_count);
@@ -290,13 +291,16 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
     });
   }
   // A rerun that has started in an ancestor outlasts the exclusion of an unreachable holder.
-  const bool continues_rerun =
-      row.state == TaskState::kAssigned && std::ranges::any_of(job.graph.get_inputs(task), [&](ObjectIndex input) {
-        return job.journaled.tasks[job.graph.get_producer(input)].rerun_count > 0;
-      });
+  const auto continues_rerun = [&](ObjectIndex output) {
+    return row.state == TaskState::kAssigned && std::ranges::any_of(job.graph.get_inputs(task), [&](ObjectIndex input) {
+             const auto commit = job.rerun_commit_times.find(job.graph.get_producer(input));
+             return commit != job.rerun_commit_times.end() &&
+                    !replicas_.has_reachable_copy(id.job, output, job.get_content(output), commit->second);
+           });
+  };
   const auto is_lost = [&](ObjectIndex output) {
     if (!job.is_needed(output)) return false;
-    if (continues_rerun && !replicas_.has_reachable_copy(id.job, output, job.get_content(output))) return true;
+    if (continues_rerun(output)) return true;
     return find_holder_silence(job, output).value_or(min_silence_us_) >= min_silence_us_ &&
            !replicas_.find_healthy_holder(id.job, output, job.get_content(output), turn_time_,
                                           job.get_release_time(output));

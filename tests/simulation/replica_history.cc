@@ -43,14 +43,16 @@ void ReplicaHistory::apply_arrivals(const ReceivedFrame& received, TimeUs turn_t
       listing.cache_ids.erase(fetch->first);
       if (message.fetch_finished().is_cache()) listing.cache_ids.insert(fetch->first);
       listings_[fetch->second.source_worker_id()].first_failure_times.erase(received.worker_id);
-      listings_[fetch->second.source_worker_id()].has_failed_to_serve = false;
+      listings_[fetch->second.source_worker_id()].unreachable_since.reset();
       listing.finished_fetch_ids.insert(fetch->second.fetch_id());
       listing.fetches.erase(fetch);
     } else if (message.has_fetch_failed()) {
       Listing& source = listings_[message.fetch_failed().source_worker_id()];
       const TimeUs first_time = source.first_failure_times.try_emplace(received.worker_id, received.time).first->second;
-      source.may_be_unreachable |= received.time - first_time >= world_.scenario.scheduler_options.lease_us * 3 / 2;
-      source.has_failed_to_serve |= source.may_be_unreachable;
+      if (received.time - first_time >= world_.scenario.scheduler_options.lease_us * 3 / 2) {
+        source.may_be_unreachable = true;
+        source.unreachable_since = source.unreachable_since.value_or(received.time);
+      }
     } else if (message.has_replica_synced()) {
       listing.cache_ids.erase(from_proto(message.replica_synced().id()));
     } else if (message.has_replica_lost()) {
@@ -169,9 +171,10 @@ bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const Object
   });
 }
 
-bool ReplicaHistory::has_reachable_copy(JobId job, ObjectIndex object, const ObjectContent& content) const {
+bool ReplicaHistory::has_reachable_copy(JobId job, ObjectIndex object, const ObjectContent& content,
+                                        TimeUs since) const {
   return std::ranges::any_of(listings_ | std::views::values, [&](const Listing& listing) {
-    return !listing.has_failed_to_serve && !listing.find_ids(job, object, content).empty();
+    return listing.unreachable_since.value_or(since + 1) > since && !listing.find_ids(job, object, content).empty();
   });
 }
 

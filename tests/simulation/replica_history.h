@@ -50,8 +50,8 @@ class ReplicaHistory {
   bool has_reported_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
   size_t count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const;
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
-  // Whether a worker lists these bytes that was never unreachable, or has served a download since.
-  bool has_reachable_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
+  // Whether a worker lists these bytes that was reachable at the time `since`, or has served a download after it.
+  bool has_reachable_copy(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs since) const;
 
   // Returns when the scheduler last heard a worker with a listed replica.
   std::optional<TimeUs> find_last_contact(JobId job, ObjectIndex object, const ObjectContent& content) const;
@@ -92,8 +92,9 @@ class ReplicaHistory {
     ConnectionId connection = 0;            // Of its last Hello.
     std::optional<TimeUs> disconnect_time;  // Of that connection.
     std::map<uint64_t, TimeUs>
-        first_failure_times;           // Of the downloads from it since a success, by the receiver's worker_id.
-    bool has_failed_to_serve = false;  // It was `may_be_unreachable`, and no download from it has finished since.
+        first_failure_times;  // Of the downloads from it since a success, by the receiver's worker_id.
+    // When a peer's downloads from it had failed for 1.5 leases. Reset once any download from it finishes.
+    std::optional<TimeUs> unreachable_since;
     // The next Welcome resets these.
     bool is_ready = false;
     bool has_sent_hello = false;
