@@ -4,7 +4,8 @@
 The archive holds a cluster whose processes were killed: the access file, the state directory, the worker directories,
 the job files and the results directories. Its expected.json describes each job for test_stored_formats.py. group/ has
 the access file and the state directories of a separate group of schedulers, resources/ a cluster whose workers have
-counted resources and cache copies, and holds/ one with a held job and a takeover.
+counted resources and cache copies, holds/ one with a held job and a takeover, and stops/ one with a check, a stopped
+submit and a drain.
 """
 
 import io
@@ -123,12 +124,20 @@ tasks.expired = {{ inputs = "gate/x", background_timeout = "100ms", command = "s
 tasks.split = {{ inputs = "gate/x", outputs = "{{chunk}}.fq", command = "touch out/0.fq out/1.fq" }}
 """
 
+CHECK_JOB = f"""
+files.reads = "007.txt"
+tasks.align = {{ inputs = "files/reads", outputs = "x", command = '{LOG}; cat in/files/reads > out/x' }}
+tasks.check = {{ inputs = "align/x", command = '{LOG}; test -s in/align/x' }}
+tasks.report = {{ wrapper = ["env", "A=wrapped"], outputs = "x", results = "x", command = '{LOG}; echo $A > out/x' }}
+"""
+DRAIN_JOB = [make_task("blocked", f"echo started; {WAIT}; echo moved > out/x", [], results=["x"])]
+
 
 class FixtureCluster(Cluster):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
-        # The names of all other variables would be stored.
-        self.environment = {name: self.environment[name] for name in ("PATH", "HANDOFF_ACCESS")}
+        # The names of all other variables would be stored, and so is a digest of PATH.
+        self.environment = {"PATH": "/usr/bin", "HANDOFF_ACCESS": self.environment["HANDOFF_ACCESS"]}
         self.environment |= {"REF": "hg38", "EXECUTION_LOG": os.devnull, "GATE_PATH": str(directory / "gate")}
         self.jobs: list[dict[str, Any]] = []
         for name, text in INPUT_FILES.items():
@@ -267,6 +276,23 @@ def populate_holds_cluster(cluster: FixtureCluster) -> None:
     assert (worker.directory / "jobs/3").exists()
 
 
+def populate_stops_cluster(cluster: FixtureCluster) -> None:
+    """Job 1 was interrupted in its upload, job 2 is CHECK_JOB, and job 3 runs on a worker that drains."""
+    (cluster.directory / "check.toml").write_text(CHECK_JOB)
+    cluster.start_scheduler()
+    cluster.launchers["client"] = ["env", "--chdir", cluster.directory]
+    client = cluster.spawn("client", "submit", "check.toml", "--set", 'hold_on_failure="365d"')
+    wait_until(lambda: bool(cluster.get_json("jobs")), "job 1 waits for a worker")
+    client.send_signal(signal.SIGINT)
+    client.wait()
+    assert cluster.get_status(1)["state"] != "running"
+
+    cluster.start_worker(name="draining")
+    cluster.run("run", "check.toml", "--results", "results-check", cwd=cluster.directory)
+    cluster.wait_for_start(cluster.submit(DRAIN_JOB), "blocked")
+    cluster.run("worker", "drain", "draining", "--kill-after", "365d")
+
+
 def write_archive(directory: Path, archive_path: Path) -> None:
     """Leaves out the process logs and each worker's link to the program, which have local paths."""
     with tarfile.open(archive_path, "x:gz", format=tarfile.GNU_FORMAT) as archive:
@@ -276,8 +302,9 @@ def write_archive(directory: Path, archive_path: Path) -> None:
                 continue
             content = path.read_bytes() if path.is_file() else b""
             # A job stores the path of its results directory, only for messages.
-            checked_content = re.sub(re.escape(bytes(directory)) + rb"(/holds)?/results-", b"", content)
-            for local_path in (directory, BINARY.parent):
+            checked_content = re.sub(re.escape(bytes(directory)) + rb"(/holds|/stops)?/results-", b"", content)
+            # A graph has the paths of its source files, only so that no result replaces them.
+            for local_path in [BINARY.parent] if path.parent.name == "graphs" else [directory, BINARY.parent]:
                 assert bytes(local_path) not in checked_content, f"{path} contains the local path {local_path}"
             member = archive.gettarinfo(path, str(path.relative_to(directory)))
             member.uid, member.gid, member.uname, member.gname, member.mtime = 0, 0, "", "", 0
@@ -295,6 +322,8 @@ def main() -> None:
             populate_resources_cluster(resources_cluster)
         with closing(FixtureCluster(cluster.directory / "holds")) as holds_cluster:
             populate_holds_cluster(holds_cluster)
+        with closing(FixtureCluster(cluster.directory / "stops")) as stops_cluster:
+            populate_stops_cluster(stops_cluster)
         write_archive(cluster.directory, Path(__file__).parent / "releases" / f"{version}.tar.gz")
 
 

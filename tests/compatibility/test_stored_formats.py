@@ -24,9 +24,10 @@ def replace_addresses(access_file, addresses):
 
 
 def make_environment(cluster):
-    """The stored results were made with REF as the only variable that --resume compares."""
-    pattern = r"PATH|HANDOFF_.*|.*SAN_OPTIONS"
+    """The stored results were made with PATH and REF as the only variables that --resume compares."""
+    pattern = r"HANDOFF_.*|.*SAN_OPTIONS"
     environment = {name: value for name, value in cluster.environment.items() if re.fullmatch(pattern, name)}
+    environment["PATH"] = "/usr/bin"
     execution_log = cluster.directory / "executions"
     return environment | {"REF": "hg38", "EXECUTION_LOG": str(execution_log), "GATE_PATH": str(cluster.directory)}
 
@@ -262,3 +263,26 @@ def test_stored_results_keep_choices_definitions_and_external_files(holds_cluste
     assert "env.MODE has changed" in plan_resume("--set", 'env.MODE="second"')
     (holds_cluster.directory / "reads.fq").write_text("GT\n")
     assert "reads.fq of column reads has changed" in plan_resume()
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES[4:], ids=lambda path: path.name)
+def test_stored_submit_error_check_and_drain(archive_path, tmp_path):
+    with closing(Cluster(tmp_path / "stops")) as cluster, tarfile.open(archive_path) as archive:
+        archive.extractall(tmp_path)
+        replace_addresses(cluster.access_file, [cluster.address])
+        cluster.environment = make_environment(cluster)
+        cluster.start_scheduler()
+        assert cluster.get_status(1)["errors"] == ["the submit failed: the submitter was interrupted"]
+        cluster.start_worker(name="draining")  # A new process is not drained.
+        cluster.run("collect", 3, "--results", tmp_path / "results")
+        assert read_tree(tmp_path / "results") == {"blocked/x": "moved\n"}
+
+        def resume_check_job():
+            options = ["--results=results-check", "--resume", "--ignore-env=EXECUTION_LOG,GATE_PATH,*SAN_OPTIONS"]
+            cluster.run("run", "check.toml", *options, cwd=cluster.directory)
+            return [line.partition(":")[2] for line in (cluster.directory / "executions").read_text().split()]
+
+        assert resume_check_job() == ["blocked"]
+        (cluster.directory / "007.txt").write_text("GT\n")
+        assert resume_check_job() == ["blocked", "align", "check"]
+        assert read_tree(cluster.directory / "results-check") == {"report/x": "wrapped\n"}
