@@ -23,9 +23,13 @@ That alone left 33 s in the simulator, for two reasons. A task's kind changes wi
 the reservation; reservations now ignore that part of the kind. And attempts that were queued ahead used up turns (9.4 s), so a reserved
 narrow task, and one that takes most of a worker beside another job's narrow ones, wait for free slots. That costs a round trip per turn.
 
-**What remains.** A job whose tasks take a whole worker starves a narrower task whose job runs another task elsewhere, because only
-jobs that run nothing are passed over (`wide_job_starves_job_with_running_task`). Passing over every job was rejected on paper: each
-wide task's start would give a turn to jobs that already have more CPUs, and each turn ends with idle slots. It was not tried.
+**A job that runs a task elsewhere** still starved behind one whose tasks take a whole worker. It had fewer CPUs only while the wide
+task ran, and more whenever the worker was free. Passing over every job was rejected on paper: each wide task's start would give a turn to
+jobs that already have more CPUs, and each turn ends with idle slots. Now such a job is passed over if that start takes the wide job's share
+past its own, and the two tasks cannot share the worker (`WideJobDoesNotStarveJobThatRunsATaskOnAnotherWorker`).
+
+**What remains.** A job that holds at least the wide job's share waits until its own tasks end, as the order by CPUs intends. So does a
+task that the planner has queued on the worker that its job occupies, as happened to one with `cpus = 1` in a variant of that test.
 
 **Cost.** Units idle while they are collected, on every worker that could run the task.
 

@@ -205,7 +205,7 @@ class Dispatcher {
       if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task)) {
         if (job.tasks[task].stage != Stage::kAssigned) return true;
         if (candidate.is_reserved()) entry_.last_turn = make_turn(candidate);
-        pass_over_idle_jobs(candidate, demand, candidates);
+        pass_over_other_jobs(candidate, demand, candidates);
         return true;
       }
       // Space that its own tasks and transfers will free is worth waiting for.
@@ -251,15 +251,22 @@ class Dispatcher {
   }
 
   // When a wide task ends, its job may tie with those that run nothing, and would win by its id again. Jobs whose tasks
-  // are equally wide keep the order of their ids, so that not all of them begin before any ends.
-  void pass_over_idle_jobs(const Candidate& assigned, const Demand& demand, std::span<const Candidate> candidates) {
+  // are equally wide keep the order of their ids, so that not all of them begin before any ends. A job that runs other
+  // tasks has a smaller share only while the wide task runs, and loses that advantage just when the worker is free.
+  void pass_over_other_jobs(const Candidate& assigned, const Demand& demand, std::span<const Candidate> candidates) {
     const uint32_t width = get_width(demand);
     if (width == 1) return;
+    const uint64_t earlier_cpus = std::get<2>(assigned.job_order);
     for (const Candidate& other : candidates) {
       const Job& job = other.job->job;
-      if (job.assigned_cpus > 0 || other.job->negated_priority != assigned.job->negated_priority) continue;
+      if (other.job == assigned.job || other.job->negated_priority != assigned.job->negated_priority) continue;
       const Demand other_demand = job.get_demand(other.task);
-      if (worker_.can_fit(other_demand) && get_width(other_demand) != width) pass_over_task(other);
+      if (!worker_.can_fit(other_demand)) continue;
+      const bool is_overtaken = job.assigned_cpus >= earlier_cpus && job.assigned_cpus < earlier_cpus + width;
+      const bool is_excluded = worker_.count_slots(demand) + worker_.count_slots(other_demand) > worker_.cpus ||
+                               !worker_.has_resources(other_demand, worker_.used_resources);
+      if (job.assigned_cpus == 0 ? get_width(other_demand) != width : is_overtaken && is_excluded)
+        pass_over_task(other);
     }
   }
 

@@ -447,6 +447,24 @@ TEST(FairnessTest, WideTaskDoesNotStarveWhileItsJobRunsAnotherTask) {
   }
 }
 
+TEST(FairnessTest, WideJobDoesNotStarveJobThatRunsATaskOnAnotherWorker) {
+  for (const int cpus : {2, 4}) {
+    SCOPED_TRACE(cpus);
+    TaskLines tasks = make_independent_tasks(200, 300);
+    for (TaskLine& task : tasks) task.cpus = 4;
+    Scenario scenario = make_scenario(2, tasks);
+    scenario.workers[0].cpus = 4;
+    scenario.workers[1].resource_counts = {{"gpu", 1}};
+    scenario.jobs.push_back(
+        compile_job({{.name = "first", .needs_gpu = true},
+                     {.name = "long", .inputs = {"first/o0"}, .sleep_ms = 30'000, .needs_gpu = true},
+                     {.name = "delay", .inputs = {"first/o0"}, .sleep_ms = 2000, .cpus = 2},
+                     {.name = "next", .inputs = {"delay/o0"}, .sleep_ms = 20'000, .cpus = cpus}},
+                    5 * kSecond));
+    EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 35);
+  }
+}
+
 TEST(FairnessTest, SpareGpuRunsTaskOfLowerPriority) {
   TaskLines tasks = make_independent_tasks(4, 10'000);
   for (TaskLine& task : tasks) std::tie(task.needs_gpu, task.gpu_count) = std::pair(true, 3);
