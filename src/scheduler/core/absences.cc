@@ -20,6 +20,16 @@ bool may_have_job_replicas(const WorkerEntry& worker, const Job& job) {
          find_oldest_job_id(job) < worker.record.first_unknown_job();
 }
 
+// Returns the largest --disk-limit of the workers in `indexes` that satisfy `is_counted`, or 0.
+uint64_t find_largest_limit(const State& state, const auto& indexes, const auto& is_counted) {
+  uint64_t bytes = 0;
+  for (const WorkerIndex index : indexes) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (is_counted(worker)) bytes = std::max(bytes, worker.configured_capacity_bytes);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
@@ -135,19 +145,24 @@ std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job
 }
 
 bool has_larger_absent_disk(const State& state) {
-  return std::ranges::any_of(state.absences, [&](const auto& entry) {
-    const WorkerEntry& worker = state.get_worker(entry.first);
-    return !worker.is_live() && std::cmp_greater(worker.configured_capacity_bytes, state.admission.largest_limit_bytes);
-  });
+  return std::cmp_greater(get_largest_absent_disk_bytes(state), state.admission.largest_limit_bytes);
+}
+
+uint64_t get_largest_absent_disk_bytes(const State& state) {
+  return find_largest_limit(state, state.absences | std::views::keys, std::not_fn(&WorkerEntry::is_live));
 }
 
 uint64_t get_largest_lost_disk_bytes(const State& state) {
-  uint64_t bytes = 0;
-  for (const WorkerIndex index : state.lost_disk_timeouts_us | std::views::keys) {
-    const WorkerEntry& worker = state.get_worker(index);
-    if (!worker.is_live()) bytes = std::max(bytes, worker.configured_capacity_bytes);
-  }
-  return bytes;
+  return find_largest_limit(state, state.lost_disk_timeouts_us | std::views::keys, std::not_fn(&WorkerEntry::is_live));
+}
+
+bool has_larger_lost_disk(const State& state, const Demand& demand) {
+  const auto is_lost = [&](const WorkerEntry& worker) { return !worker.is_live() && worker.can_fit(demand); };
+  const auto is_remaining = [&](const WorkerEntry& worker) {
+    return worker.keeps_replicas() && worker.can_fit(demand);
+  };
+  return find_largest_limit(state, state.lost_disk_timeouts_us | std::views::keys, is_lost) >
+         find_largest_limit(state, state.live_workers, is_remaining);
 }
 
 }  // namespace handoff

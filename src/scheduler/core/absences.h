@@ -34,5 +34,9 @@ bool has_larger_absent_disk(const State& state);
 // Returns the highest --disk-limit of the workers that have crashed or been cut off within the absence timeout, or 0.
 // They are not absent, but nothing fails for the lack of a disk of that size.
 uint64_t get_largest_lost_disk_bytes(const State& state);
+// Whether such a worker can run a task with `demand`, and has a larger --disk-limit than each remaining one that can.
+bool has_larger_lost_disk(const State& state, const Demand& demand);
+// Returns the largest --disk-limit of an absent worker, or 0.
+uint64_t get_largest_absent_disk_bytes(const State& state);
 
 }  // namespace handoff

@@ -15,6 +15,7 @@ int64_t get_need_bytes(Job& job, size_t rank) { return job.booking.profile.get_p
 // Returns the most further space that the job needs to finish. Jobs take turns by this value, which would favor the job
 // with the lowest underestimate, so estimates get a margin that shrinks with the number of samples. Hints get none.
 int64_t get_job_need_bytes(Job& job) {
+  if (job.is_stopped) return 0;
   const int64_t bytes = get_need_bytes(job, job.tasks.size());
   return bytes + std::min(bytes, job.booking.estimated_bytes) / job.booking.max_sample_count;
 }
@@ -23,7 +24,7 @@ int64_t get_job_need_bytes(Job& job) {
 // rely on its estimates.
 int64_t get_promised_bytes(const AdmissionState& admission, const Job& job) {
   const DiskBooking& booking = job.booking;
-  const bool has_estimates = booking.has_unhinted_task && job.counts.open_task_count > 0;
+  const bool has_estimates = booking.has_unhinted_task && job.counts.open_task_count > 0 && !job.is_stopped;
   return std::max(booking.listed_need_bytes,
                   has_estimates ? admission.largest_disk_bytes / 2 - booking.in_order_bytes : 0);
 }
@@ -190,6 +191,12 @@ bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes) {
   return is_safe(state, job, task, bytes, admission.held_bytes) || (bytes > 0 && releases_bytes(job, task, bytes));
 }
 
+bool is_admitted_after_release(State& state, Job& job, TaskIndex task, int64_t released_bytes) {
+  const int64_t bytes = get_booked_bytes(job, task);
+  return is_admitted(state, job, task, bytes) ||
+         is_safe(state, job, task, bytes, state.admission.held_bytes - released_bytes);
+}
+
 bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_bytes) {
   const int64_t bytes = static_cast<int64_t>(output_bytes) * job.get_booked_copy_count(task);
   const int64_t held_bytes = state.admission.held_bytes;
@@ -230,7 +237,8 @@ bool is_move_admitted(State& state, uint64_t bytes, WorkerIndex leaving_worker) 
   int64_t need_bytes = 0;
   for (const auto& [job_need_bytes, id] : get_started_jobs(state)) {
     const Job& job = *state.live_jobs.at(id);
-    if (job.counts.open_task_count == 0 || !fits_live_worker(state, job, get_front_task(job))) continue;
+    if (job.counts.open_task_count == 0 || job.is_stopped || !fits_live_worker(state, job, get_front_task(job)))
+      continue;
     // A stopping worker runs no further task, and no deferral makes the remaining disks large enough.
     if (leaving_worker == kNone && job_need_bytes > admission.largest_disk_bytes && has_only_timed_drains(state)) break;
     need_bytes = std::min(job_need_bytes, admission.largest_disk_bytes);

@@ -29,6 +29,8 @@ void revise_large_orders(State& state);
 
 // Whether the pending `task` may allocate `bytes` now.
 bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes);
+// Whether `task` could allocate its booked bytes if the jobs held `released_bytes` less.
+bool is_admitted_after_release(State& state, Job& job, TaskIndex task, int64_t released_bytes);
 // Whether the assigned `task`, which has written `output_bytes`, may keep them.
 bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_bytes);
 // Whether `job`, which has not started, may adopt outputs of `stored_bytes` from `held_job`. Of those, `ahead_bytes`

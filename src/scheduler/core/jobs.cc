@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
@@ -66,6 +67,8 @@ absl::Status check_upload_size(const State& state, const Job& job) {
   for (const ObjectIndex object : list_unsaved_uploads(job)) {
     if (!job.can_recompute(object)) upload_bytes += job.get_size(object);
   }
+  if (upload_bytes <= std::max(get_largest_lost_disk_bytes(state), get_largest_absent_disk_bytes(state)))
+    return absl::OkStatus();
   uint64_t capacity_bytes = 0;
   uint64_t worker_count = 0;
   for (const WorkerIndex index : state.live_workers) {
@@ -113,7 +116,10 @@ Job* find_held_job(const State& state, const std::string& token) {
 
 // Attempts that have started continue until the job ends.
 void stop_tasks(State& state, Job& job) {
-  if (std::exchange(job.is_stopped, true)) return;
+  if (job.is_stopped) return;
+  book_job(state, job, -1);
+  job.is_stopped = true;
+  book_job(state, job, 1);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     const TaskRow& row = job.get_row(task);
     if (row.state == TaskState::kAssigned) retract_attempt(state, state.get_worker(row.worker), job.get_key(task));

@@ -384,6 +384,24 @@ std::vector<TaskIndex> list_early_reruns(const State& state, const Job& job, siz
   return tasks;
 }
 
+bool is_collection_useless(State& state) {
+  if (has_large_results(state)) return false;
+  int64_t result_bytes = 0;
+  for (const Job* job : state.live_jobs | std::views::values) {
+    for (const ObjectIndex result : job->collectable_results) {
+      result_bytes +=
+          static_cast<int64_t>(job->get_size(result)) * job->get_booked_copy_count(job->graph->get_producer(result));
+    }
+  }
+  return std::ranges::none_of(state.list_live_jobs(), [&](Job* job) {
+    if (job->counts.open_task_count == 0 || job->is_stopped) return false;
+    const TaskIndex front = get_front_task(*job);
+    if (is_front_save_blocked(state, *job)) return true;
+    const bool may_start = job->is_upload(front) || (job->tasks[front].is_ready && fits_any_worker(state, *job, front));
+    return may_start && is_admitted_after_release(state, *job, front, result_bytes);
+  });
+}
+
 bool unblock_saving_tasks(State& state) {
   for (const Key key : state.saving_tasks) {
     Job& job = state.get_job(key);
@@ -447,10 +465,15 @@ bool resolve_shortage(State& state, bool may_fail) {
            (job->collectable_results.empty() &&
             std::cmp_greater(estimate_single_copy_peak(*job), sum_disks(state).capacity_bytes));
   };
+  const bool awaits_lost_worker = std::ranges::any_of(jobs, [&](const Job* job) {
+    const TaskIndex front = get_front_task(*job);
+    return job->tasks[front].is_ready && has_larger_lost_disk(state, job->get_demand(front));
+  });
   std::vector<Job*> blocked_jobs = jobs;
   if (is_deadlocked(state, jobs)) {
     // The return of a crashed worker with a larger disk may end the deadlock without that risk.
     const bool may_risk =
+        !awaits_lost_worker &&
         std::cmp_less_equal(get_largest_lost_disk_bytes(state), state.admission.largest_limit_bytes) &&
         std::ranges::any_of(jobs, [&](const Job* job) { return must_finish(state, *job); });
     if (apply_step(state, jobs, delete_rewritten_outputs) || (may_risk && apply_step(state, jobs, risk_never_outputs)))
@@ -467,7 +490,7 @@ bool resolve_shortage(State& state, bool may_fail) {
     if (apply_step(state, blocked_jobs, delete_rewritten_outputs) || apply_step(state, blocked_jobs, undercut_hints))
       return true;
   }
-  if (!may_fail || blocked_jobs.empty()) return false;
+  if (!may_fail || awaits_lost_worker || blocked_jobs.empty()) return false;
   // An oversized task fails first, and otherwise the job that frees the most for the others.
   fail_for_space(state, *std::ranges::max(blocked_jobs, {}, [&](const Job* job) {
                    return std::pair(is_oversized(state, *job, get_front_task(*job)), job->booking.held_bytes);

@@ -30,6 +30,8 @@ std::vector<TaskIndex> list_early_reruns(const State& state, const Job& job, siz
 bool is_front_save_blocked(State& state, Job& job);
 // Whether the job's first open task lacks disk space, as opposed to a larger worker or its submitter.
 bool waits_for_space(State& state, Job& job);
+// Whether the uncollected results are small, and admission would refuse every job's first open task without them too.
+bool is_collection_useless(State& state);
 
 // Lets the saving tasks of jobs that are short of space go on: a cheaper copy yields its space to their second copies,
 // or they finish with one. Returns whether that changed anything.

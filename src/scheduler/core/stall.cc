@@ -148,7 +148,7 @@ void list_candidates(State& state, const StallRules& rules) {
     return job->booking.held_bytes > 0 && !(rules.awaits_collector && lacks_worker);
   };
   const auto started_count = std::ranges::count_if(jobs, is_started);
-  bool ignores_admission = rules.may_force;
+  bool ignores_admission = rules.may_force || (rules.awaits_collector && is_collection_useless(state));
   // A job that waits for a retry delay keeps the space that admission has booked for it.
   ignores_admission &= std::ranges::none_of(jobs, holds_space_during_delay);
   std::erase_if(jobs, [](const Job* job) { return job->ready_task_count == 0; });

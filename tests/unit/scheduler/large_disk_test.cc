@@ -208,6 +208,55 @@ TEST_F(SmallPeerTest, JobKeepsBothCopiesOfANeverOutputWhileTheLargestDiskIsLost)
   EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
 }
 
+TEST_F(SmallPeerTest, LargeDiskWithTooFewCpusDoesNotEndTheWaitForACrashedWorker) {
+  constexpr uint64_t kNarrowId = 3;
+  start_worker(1, 2, kDiskLimitBytes);
+  start_worker(kLargeId, 2, kLargeLimitBytes);
+  start_worker(kNarrowId, 1, kLargeLimitBytes);
+  submit_job(compile_json_lines(R"({"name":"align","command":"true","outputs":["x"],"cpus":2,"disk":2000000000})")
+                 .value()
+                 .graph);
+  run_for(kSecond);
+  ASSERT_THAT(assigned_attempts_[kLargeId], SizeIs(1));
+  limit_bytes_by_worker_.erase(kLargeId);
+  scheduler_->handle_disconnect(kLargeId);
+  const auto fill_small_disk_for = [&](TimeUs duration_us) {
+    for (const TimeUs end = now_ + duration_us; now_ < end; run_for(kSecond)) {
+      for (const pb::AttemptId& id : std::exchange(assigned_attempts_[1], {})) {
+        pb::WorkerMessage message;
+        *message.mutable_attempt_finished()->mutable_id() = id;
+        message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_DISK_FULL);
+        message.mutable_attempt_finished()->set_peak_disk_bytes(kDiskLimitBytes + 1);
+        send_message(1, message);
+      }
+    }
+  };
+  fill_small_disk_for(kAbsenceTimeoutUs / 2);
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+  fill_small_disk_for(kAbsenceTimeoutUs);
+  EXPECT_EQ(query_status(1).job_status().state(), "failed");
+}
+
+TEST_F(SmallPeerTest, SubmitCountsTheDiskOfACrashedWorkerForTheAbsenceTimeout) {
+  const auto graph = compile_json_lines(R"({"files":{"reads":"reads"}}
+{"name":"align","command":"true","inputs":["files/reads"]})",
+                                        {.known_contents = {{"reads", {2 * kDiskLimitBytes, {7, 1}}}}})
+                         .value()
+                         .graph;
+  start_worker(1, 1, kDiskLimitBytes);
+  start_worker(kLargeId, 1, kLargeLimitBytes);
+  run_for(kSecond);
+  limit_bytes_by_worker_.erase(kLargeId);
+  scheduler_->handle_disconnect(kLargeId);
+  run_for(2 * options_.lease_us);
+  ASSERT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
+  submit_job(graph);
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+  run_for(kAbsenceTimeoutUs);
+  submit_job(graph);
+  EXPECT_FALSE(query_status(2).has_job_status());
+}
+
 TEST_F(SmallPeerTest, NeverOutputTakesTheSpaceOfACopyThatADrainHasMoved) {
   start_worker(kLargeId, 1, kLargeLimitBytes);
   submit_job(compile_json_lines(R"({"name":"reference","command":"true","outputs":["x"],"disk":1200000000}

@@ -74,5 +74,33 @@ TEST_F(StoppedJobTest, DoesNotWaitForResultThatAResumeRecomputes) {
   EXPECT_EQ(get_status().state(), "failed");
 }
 
+// The file takes over half of the disk. The result is too large for a stall to disregard admission.
+TEST_F(StoppedJobTest, BooksNoSpaceForAnUploadThatItHasGivenUp) {
+  constexpr uint64_t kResultBytes = kDiskLimitBytes / 10;
+  const CompileOptions options = {.known_contents = {{"reads", {kDiskLimitBytes * 6 / 10, {7, 1}}}}};
+  const std::string upload_text = R"({"files":{"reads":"reads"}}
+{"name":"align","command":"true","inputs":["files/reads"]})";
+  const auto request_uploads = [&](JobId id, const std::string& submit_error) {
+    pb::ClientRequest request;
+    request.set_protocol_version(kProtocolVersion);
+    request.mutable_upload()->set_job(id);
+    request.mutable_upload()->set_submit_error(submit_error);
+    scheduler_->handle_client_request(kClientConnection, request);
+    return std::ranges::count_if(advance_time(kSecond), &pb::SchedulerMessage::has_fetch);
+  };
+  connect_worker(1);
+  const std::string task_text = R"({"name":"make","command":"true","outputs":["x"],"results":["x"],"disk":110000000})";
+  submit_job(compile_json_lines(upload_text + "\n" + task_text, options).value().graph);
+  advance_time(kSecond);
+  ASSERT_THAT(assigned_attempts_[1], testing::SizeIs(1));
+  send_attempt_succeeded(1, from_proto(assigned_attempts_[1][0]), {kResultBytes});
+  advance_time(kSecond);
+  request_uploads(1, "interrupted");
+  ASSERT_EQ(get_status().state(), "collecting");
+  submit_job(compile_json_lines(upload_text, options).value().graph);
+  advance_time(kSecond);
+  EXPECT_EQ(request_uploads(2, ""), 1);
+}
+
 }  // namespace
 }  // namespace handoff

@@ -9,11 +9,12 @@
 namespace handoff::simulation {
 namespace {
 
-void expect_no_violation(uint64_t seed, std::optional<Focus> focus, bool holds_jobs) {
-  constexpr int kTimingCount = 12;
+void expect_no_violation(uint64_t seed, std::optional<Focus> focus, bool holds_jobs, int timing_count = 12,
+                         PolicyKind policy = PolicyKind::kDefault) {
   Scenario original = generate_random_scenario(seed, focus);
+  original.policy = policy;
   if (holds_jobs) add_held_jobs(original);
-  for (int timing = 0; timing < kTimingCount; ++timing) {
+  for (int timing = 0; timing < timing_count; ++timing) {
     Scenario scenario = original;
     scenario.seed += timing;
     for (Fault& fault : scenario.faults) fault.time += timing / 4 * 100 * kMillisecond;
@@ -43,6 +44,21 @@ TEST(PinnedScenarioTest, TakeoverOnMinimalDisksKeepsIrreplaceableInputs) {
 
 TEST(PinnedScenarioTest, JobYieldsNoMirrorCopyOfANeverOutput) {
   expect_no_violation(930001154, Focus::kRedundancy, true);
+}
+
+TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoMirroring) {
+  for (const uint64_t seed : {1700315490, 1700319391})
+    expect_no_violation(seed, Focus::kRedundancy, false, /*timing_count=*/4);
+  for (const uint64_t seed : {1700404990, 1700406628, 6100091, 6101162, 1500500600})
+    expect_no_violation(seed, Focus::kRedundancy, true, /*timing_count=*/2);
+}
+
+TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoMirroringUnderAHostilePolicy) {
+  expect_no_violation(930002075, std::nullopt, false, /*timing_count=*/12, PolicyKind::kHostile);
+}
+
+TEST(PinnedScenarioTest, JobThatFitsDoesNotWaitForTheSecondCopyOfAResult) {
+  expect_no_violation(1401401875, Focus::kRedundancy, true, /*timing_count=*/2);
 }
 
 }  // namespace
