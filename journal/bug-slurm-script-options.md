@@ -10,3 +10,6 @@ allocation. A worker that was submitted from an element of an array asked `squeu
 **Cost.** None. It was not run on a real Slurm.
 
 **Test.** `tests/integration/test_slurm_script.py`. Its mock `squeue` used to expect the id `7_2` from job 8 too.
+
+**`--directory`** was still refused, because the script added its own. That is now a default too. The script never removes a directory that
+was passed, as it may hold the user's files. Test: `test_directory_among_the_worker_options_is_used_and_not_removed`.

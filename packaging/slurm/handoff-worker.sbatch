@@ -5,7 +5,7 @@
 #          handoff-worker.sbatch [WORKER OPTION...]
 # The worker's data goes to a new directory under HANDOFF_SCRATCH (default: $TMPDIR or /tmp), which must be a local
 # disk. HANDOFF_IDLE_TIMEOUT (default: 10m) releases an allocation that has no work. A WORKER OPTION overrides the
-# allocation's value.
+# allocation's value. The script never removes a --directory that is passed as one.
 #SBATCH --job-name handoff-worker
 #SBATCH --nodes 1
 #SBATCH --ntasks 1
@@ -46,12 +46,13 @@ _handoff_remove_directory() {
 }
 trap _handoff_remove_directory EXIT
 
-_handoff_options=(--directory "$_handoff_directory")
+_handoff_options=()
 _handoff_worker_options=" $* "
 # Adds the option $1 with the value $2, unless it is a WORKER OPTION.
 _handoff_add_default() {
   [[ $_handoff_worker_options == *" $1"[\ =]* ]] || _handoff_options+=("$1" "$2")
 }
+_handoff_add_default --directory "$_handoff_directory"
 _handoff_add_default --name "$SLURMD_NODENAME-$SLURM_JOB_ID"
 _handoff_add_default --cpus "$SLURM_CPUS_ON_NODE"
 _handoff_add_default --idle-timeout "${HANDOFF_IDLE_TIMEOUT:-10m}"

@@ -42,10 +42,10 @@ def start_allocation(start_cluster, tmp_path):
         command += worker_options
         job_environment = environment | {"SLURM_JOB_ID": job_id}
         processes.append(subprocess.Popen(command, env=job_environment, stdout=subprocess.PIPE, start_new_session=True))
-        options = re.search(r"--directory (\S+) .*--time-limit (\S+)s ", processes[-1].stdout.readline().decode())
-        assert int(options[2]) > 400, "the end time is that of this element of the array"
+        options = dict(re.findall(r"(--\S+) (\S+)", processes[-1].stdout.readline().decode()))
+        assert int(options["--time-limit"][:-1]) > 400, "the end time is that of this element of the array"
         cluster.wait_for_workers([f"node-{job_id}"])
-        return processes[-1], Path(options[1])
+        return processes[-1], Path(options["--directory"])
 
     yield cluster, start
     for process in processes:
@@ -80,6 +80,16 @@ def test_worker_options_override_the_allocation(start_allocation):
     start(worker_options=["--idle-timeout", "1h", "--cpus=3", "--memory", "1GiB", "--name", "node-7"])
     (worker,) = cluster.get_json("workers")
     assert (worker["cpus"], worker["memory_bytes"]) == (3, 1 << 30)
+
+
+def test_directory_among_the_worker_options_is_used_and_not_removed(start_allocation, tmp_path):
+    cluster, start = start_allocation
+    directory = tmp_path / "own"
+    allocation, _ = start(worker_options=["--directory", directory])
+    cluster.run("worker", "drain", "node-7", "--wait")
+    assert allocation.wait(TIMEOUT_SECONDS) == 0
+    assert (directory / "identity").exists()
+    assert list((tmp_path / "scratch").iterdir()) == []
 
 
 def test_tasks_get_the_exported_variables_unchanged(start_allocation, tmp_path):
