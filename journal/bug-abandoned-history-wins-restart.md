@@ -44,7 +44,26 @@ scheduler's journal wins, but its directories cannot be told from those of the f
 
 **Cost:** After a single scheduler has run on a lagging member's directory, the other two must start on empty ones.
 
-**Open:** `longer_ended_copy_supersedes_live_generation`: the single scheduler still wins if it has written at least as many records as
-the other two members meanwhile. The positions are then those of a correct way back. A fix must store the position at which the single
-scheduler began, which changes a stored format and was not tried. From reading the code, a stale reservation also still counts if the
-abandoned history has had a single scheduler or over 16 generations, because its ancestors then prove no other history.
+## A longer journal of a single scheduler
+
+A tester, which is a model, showed that the single scheduler still won if it had written at least as many records as the other two
+members meanwhile. The positions were then those of a correct way back. Two single schedulers' journals were still chosen by length.
+
+**Fourth fix:** A single scheduler's first start stores its position in `journal/history`. Its journal then supersedes only one that the
+ancestors cover; a generation that its member had merely joined counts for nothing. Two single schedulers' journals are a conflict unless
+their contents have the same digest, which a member computes when it opens one, so that also covers the journals of earlier releases.
+
+**Test:** `test_longer_journal_of_a_single_scheduler_conflicts_with_later_records_of_the_group`,
+`test_members_refuse_to_choose_between_two_single_schedulers`, `test_copies_of_a_single_scheduler_form_a_group` and `JournalComparisonTest`.
+
+**Changed checks:** The second of these expected the longer journal to win. `SingleSchedulerSupersedesTheGroupThatItEnded` expected that of
+a member that had missed a generation, which is the loss itself. `test_group_becomes_a_single_scheduler_...` chose the last leader's
+directory after a crash, and now chooses as the manual says. The peers of `MemberTest` had no generation, and so were two single schedulers.
+
+**Rejected:** An id for each start of a single scheduler would recognize an old backup as a prefix, but needs another file and a bound.
+
+**Cost:** The members also refuse a single scheduler's directory beside its own old backup. The manual's conversion uses empty directories.
+
+**Open, from reading the code:** A stale reservation still counts if the abandoned history has had a single scheduler or over 16
+generations, because its ancestors then prove no other history. A directory without `journal/history`, whose group last ran 0.4.0, has no
+stored position.

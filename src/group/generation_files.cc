@@ -31,20 +31,22 @@ absl::StatusOr<uint64_t> load_generation_number(const fs::path& path) {
   return make_corruption_error(path, sizeof(FileHeader), "the payload is not a number");
 }
 
-// Returns the version of a journal whose generation is `number`. It is 0 for the journal of a single scheduler.
-absl::StatusOr<pb::JournalVersion> load_history(const fs::path& path, uint64_t number) {
+// Returns an empty version if `path` is missing.
+absl::StatusOr<pb::JournalVersion> read_history_file(const fs::path& path) {
   pb::JournalVersion version;
   const absl::StatusOr<std::string> bytes = read_checksummed_file(path, kHistoryMagic);
-  if (!absl::IsNotFound(bytes.status())) {
-    HANDOFF_RETURN_IF_ERROR(bytes.status());
-    if (!version.ParseFromString(*bytes)) {
-      return make_corruption_error(path, sizeof(FileHeader), "the payload is not a JournalVersion");
-    }
-  }
+  if (absl::IsNotFound(bytes.status())) return version;
+  HANDOFF_RETURN_IF_ERROR(bytes.status());
+  if (version.ParseFromString(*bytes)) return version;
+  return make_corruption_error(path, sizeof(FileHeader), "the payload is not a JournalVersion");
+}
+
+// Returns the version of a journal whose generation is `number`. It is 0 for the journal of a single scheduler.
+absl::StatusOr<pb::JournalVersion> load_history(const fs::path& path, uint64_t number) {
+  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion version, read_history_file(path));
   if (number == 0) {
     pb::JournalVersion single;
     single.mutable_ancestors()->Swap(version.mutable_ancestors());
-    version.clear_position();  // The position at which the single scheduler began is unknown.
     if (version.generation() != 0) *single.add_ancestors() = version;
     return single;
   }
@@ -123,9 +125,18 @@ absl::Status check_journal_has_no_group(const fs::path& state_directory) {
       state_directory.string(), number, position, kGenerationFileName));
 }
 
-absl::Status record_end_of_group(const fs::path& state_directory) {
-  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_reserved_generation(state_directory));
+absl::Status record_end_of_group(const fs::path& state_directory, uint64_t position) {
+  const fs::path history_path = state_directory / "journal" / kHistoryFileName;
+  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion history, read_history_file(history_path));
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t reserved_number, load_reserved_generation(state_directory));
+  // A journal that was kept at its replacement has a history and no reservation.
+  const uint64_t number = std::max(reserved_number, history.generation());
   if (number == 0) return absl::OkStatus();
+  // A later start has a lower `position` only if the operator has given up damaged records.
+  if (history.generation() != 0 && (history.position() == 0 || position < history.position())) {
+    history.set_position(position);
+    HANDOFF_RETURN_IF_ERROR(write_checksummed_file(history_path, kHistoryMagic, history.SerializeAsString()));
+  }
   return store_generation_number(state_directory / "journal" / kEndedGenerationFileName, number);
 }
 

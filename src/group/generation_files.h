@@ -32,8 +32,8 @@ absl::Status store_reserved_generation(const std::filesystem::path& state_direct
 // Whether a member of a group has written the journal in `state_directory`, or has yet to fetch it. A single scheduler
 // must not start there.
 absl::Status check_journal_has_no_group(const std::filesystem::path& state_directory);
-// For a single scheduler, before its first record: sets JournalVersion.ended_generation if the directory was a
-// member's.
-absl::Status record_end_of_group(const std::filesystem::path& state_directory);
+// For a single scheduler, before it appends to the journal that ends at `position`. If the directory was a member's,
+// sets JournalVersion.ended_generation, and stores how many records the journal shares with the group.
+absl::Status record_end_of_group(const std::filesystem::path& state_directory, uint64_t position);
 
 }  // namespace handoff

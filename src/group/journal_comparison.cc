@@ -61,22 +61,30 @@ bool is_outvoted(const pb::JournalVersion& version, const pb::JournalVersion& se
 // Whether `newest` is known to have the records of `other`, or to come from a single scheduler that has ended its
 // generation. Journals without ids have only their order.
 bool supersedes_journal(const pb::JournalVersion& newest, const pb::JournalVersion& other) {
-  if (other.position() == 0 || other.is_outdated() || get_last_generation(other) == 0) return true;
+  if (other.position() == 0 || other.is_outdated()) return true;
+  // Nothing shows whether the shorter of two single schedulers' journals is a prefix of the longer one.
+  if (newest.generation() == 0 && other.generation() == 0 && newest.ended_generation() == other.ended_generation()) {
+    return newest.position() == other.position() && newest.content_digest() == other.content_digest();
+  }
+  if (get_last_generation(other) == 0) return true;
   if (other.generation() == 0) {
-    return newest.generation() == 0 || std::ranges::any_of(newest.ancestors(), [&](const pb::JournalVersion& ancestor) {
-             return ancestor.ended_generation() >= other.ended_generation();
-           });
+    return std::ranges::any_of(newest.ancestors(), [&](const pb::JournalVersion& ancestor) {
+      return std::pair(ancestor.ended_generation(), ancestor.position()) >=
+             std::pair(other.ended_generation(), other.position());
+    });
   }
   // The other members may have continued the generation while the single scheduler ran.
   if (newest.ended_generation() == other.generation() && newest.position() < other.position()) return false;
   if (other.generation_id() == 0 || is_same_generation(newest, other)) return true;
-  // A single scheduler ends the generation of its journal, and later ones that the member had joined but not fetched.
+  // If the position at which a single scheduler began is unknown, it ends the generation of its journal, and later ones
+  // that the member had joined but not fetched.
   bool can_end_other = newest.ancestors_size() < kMaxAncestorCount;
   for (const pb::JournalVersion& ancestor : newest.ancestors()) {
     if (is_same_generation(ancestor, other) && ancestor.position() >= other.position()) return true;
     if (can_end_other && ancestor.ended_generation() >= other.generation()) return true;
-    if (ancestor.generation() != 0)
-      can_end_other = ancestor.generation() < other.generation() || is_same_generation(ancestor, other);
+    if (ancestor.generation() == 0) continue;
+    can_end_other =
+        ancestor.position() == 0 && (ancestor.generation() < other.generation() || is_same_generation(ancestor, other));
   }
   return can_end_other && newest.generation() == 0;
 }
@@ -94,6 +102,10 @@ bool has_diverged_before_group(const pb::JournalVersion& single, const pb::Journ
 bool is_confirmed(const pb::JournalVersion& newest, const pb::MemberStatus& other, const pb::MemberStatus& third) {
   const uint64_t other_number = get_last_generation(other.journal());
   if (other_number >= get_last_generation(newest)) return false;
+  // A single scheduler's ended_generation may be one that its member had only joined, so it continues none of those.
+  if (newest.generation() == 0 && !newest.ancestors().empty() &&
+      other.journal().generation() >= newest.ancestors().rbegin()->generation())
+    return false;
   // A member keeps the number that it reserved in an abandoned history when it fetches another history's journal.
   const auto has_joined_newest = [&](const pb::MemberStatus& status) {
     return get_reserved_number(status) >= get_last_generation(newest) && !bypasses_generation(newest, status.journal());

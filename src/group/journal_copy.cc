@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "base/random.h"
@@ -83,7 +84,9 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   }
   HANDOFF_RETURN_IF_ERROR(check_journal_is_renamable(copy->directory_));
   CopyState& state = copy->state_;
-  const auto read_batch = [&state](std::string_view batch, auto...) {
+  Hasher hasher;
+  const auto read_batch = [&state, &hasher](std::string_view batch, auto...) {
+    if (state.version.generation() == 0) hasher.add_bytes(batch);
     if (state.cluster_id == 0) state.cluster_id = find_cluster_id(batch);
     if (state.version.ended_generation() != 0) read_outdated_mark(batch, state.version);
     return absl::OkStatus();
@@ -109,6 +112,7 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   // Single schedulers may have continued two copies of one journal differently.
   if (state.version.generation() == 0 && state.version.position() != 0) {
     state.version.set_generation_id(generate_random_id());
+    state.version.set_content_digest(hasher.get_checksum().low);
   }
   return copy;
 }

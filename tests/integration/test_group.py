@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from group_harness import MEMBERS, Group
 from harness import BINARY, TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
+from test_state_recovery import read_journal_versions, start_single_scheduler
 
 
 class GatedJob:
@@ -217,15 +218,13 @@ def test_group_becomes_a_single_scheduler_whose_journal_then_outranks_the_former
     cluster = group.cluster
     submit_job(cluster)
     cluster.run("cancel", 1)
-    leader = group.wait_for_leader()
     group.kill_members()
-    group.write_access_file(cluster.access_file, [group.addresses[leader]])
-    (group.directories[leader] / "journal/generation").unlink()
-    group.start_members(leader)
-    wait_until(lambda: group.get_states() == ["leader"])
+    versions = read_journal_versions(group)
+    newest = versions.index(max(versions))
+    start_single_scheduler(group, newest)
     cluster.start_worker()
     job = GatedJob(cluster)
-    group.kill_members(leader)
+    group.kill_members(newest)
     group.write_access_file(cluster.access_file, group.addresses)
     group.start_members()
     group.wait_for_all_members()

@@ -25,6 +25,21 @@ def start_group(group):
     group.wait_for_all_members()
 
 
+def resolve_conflict(group, kept_index):
+    """Expects the members to refuse, and then follows docs/failover.md to continue the journal of `kept_index`."""
+    group.write_access_file(group.cluster.access_file, group.addresses)
+    group.start_members()
+    logs = [f"member-{index}" for index in MEMBERS]
+    wait_until(lambda: all("may have different histories" in group.cluster.read_log(name) for name in logs))
+    assert group.get_states() == ["catching-up"] * 3
+    others = set(MEMBERS) - {kept_index}
+    group.kill_members(*others)
+    for index in others:
+        group.replace_directory(index, None)
+    group.start_members(*others)
+    group.wait_for_all_members()
+
+
 def list_kept_job_names(group):
     """Stops the group, and starts a single scheduler on its only `journal-replaced-*`."""
     group.kill_members()
@@ -122,7 +137,7 @@ def test_members_refuse_to_choose_between_two_histories(group):
     assert list_replaced_journals(group) == []
 
 
-def test_journals_of_two_single_schedulers_are_both_kept(group):
+def test_members_refuse_to_choose_between_two_single_schedulers(group):
     group.wait_for_all_members()
     submit_job(group.cluster, "early")
     wait_for_equal_journals(group)
@@ -133,9 +148,35 @@ def test_journals_of_two_single_schedulers_are_both_kept(group):
             submit_job(group.cluster, name)
         group.kill_members(index)
     group.replace_directory(2, None)
+    resolve_conflict(group, 0)
+    assert list_job_names(group.cluster) == ["early", "short"]
+
+
+def test_copies_of_a_single_scheduler_form_a_group(group):
+    group.wait_for_all_members()
+    submit_job(group.cluster, "early")
+    wait_for_equal_journals(group)
+    group.kill_members()
+    start_single_scheduler(group, 0)
+    submit_job(group.cluster, "single")
+    group.kill_members(0)
+    for index in MEMBERS[1:]:
+        group.replace_directory(index, group.save_directory(0))
     start_group(group)
-    assert list_job_names(group.cluster) == ["early"] + ["long"] * 5
-    assert list_kept_job_names(group) == ["early", "short"]
+    assert list_job_names(group.cluster) == ["early", "single"]
+
+
+def test_longer_journal_of_a_single_scheduler_conflicts_with_later_records_of_the_group(group):
+    lagging, leader = stop_group_with_lagging_member(group)
+    start_single_scheduler(group, lagging)
+    for _ in range(20):
+        submit_job(group.cluster, "abandoned")
+    group.kill_members(lagging)
+    group.start_members(lagging)  # A restart must not move the stored position at which the single scheduler began.
+    wait_until(lambda: group.get_states() == ["leader"])
+    group.kill_members(lagging)
+    resolve_conflict(group, leader)
+    assert list_job_names(group.cluster) == ["early"] + ["late"] * 5
 
 
 def test_member_that_has_missed_generations_keeps_no_copy(group):

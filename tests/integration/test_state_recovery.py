@@ -258,15 +258,20 @@ def stop_group_with_lagging_member(group):
     return lagging, leader
 
 
-def test_refusal_of_a_single_scheduler_identifies_the_newest_journal(group):
-    lagging, _ = stop_group_with_lagging_member(group)
+def read_journal_versions(group):
+    """Returns, by member, the generation and the position in the refusal of a single scheduler."""
     group.write_access_file(group.cluster.access_file, group.addresses[:1])
 
     def read_version(index):
         message = run_failing_scheduler(group.cluster, group.directories[index])
         return [int(number) for number in re.search(r"generation=(\d+) and journal_position=(\d+)", message).groups()]
 
-    versions = [read_version(index) for index in MEMBERS]
+    return [read_version(index) for index in MEMBERS]
+
+
+def test_refusal_of_a_single_scheduler_identifies_the_newest_journal(group):
+    lagging, _ = stop_group_with_lagging_member(group)
+    versions = read_journal_versions(group)
     assert versions[lagging] < max(versions)
     start_single_scheduler(group, versions.index(max(versions)))
     assert list_job_names(group.cluster) == ["early"] + ["late"] * 5

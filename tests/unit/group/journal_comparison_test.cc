@@ -29,7 +29,6 @@ pb::JournalVersion end_group(pb::JournalVersion journal, uint64_t reserved_numbe
   single.set_generation_id(99);
   single.set_position(journal.position() + 10);
   single.mutable_ancestors()->Swap(journal.mutable_ancestors());
-  journal.clear_position();
   *single.add_ancestors() = journal;
   return single;
 }
@@ -96,14 +95,64 @@ TEST_F(JournalComparisonTest, OneOldOrEmptyDiskIsNeverRefused) {
 }
 
 TEST_F(JournalComparisonTest, SingleSchedulerSupersedesTheGroupThatItEnded) {
-  for (const pb::JournalVersion& chosen : {common_, current_}) {
-    const pb::JournalVersion single = end_group(chosen, current_.generation());
+  pb::JournalVersion lagging = current_;
+  lagging.set_position(current_.position() - 1);
+  // The second number is that of a generation that the members have joined, and that has had no entry.
+  for (const uint64_t reserved_number : {current_.generation(), current_.generation() + 1}) {
+    const pb::JournalVersion single = end_group(current_, reserved_number);
     const pb::JournalVersion regrouped = add_generations(single, 1);
-    expect_base({single, current_, current_}, &single);
+    expect_base({single, current_, lagging}, &single, reserved_number);
     expect_base({single, common_, empty_}, &single);
-    expect_base({regrouped, current_, current_}, &regrouped);
+    expect_base({regrouped, current_, lagging}, &regrouped, reserved_number);
     expect_base({regrouped, single, empty_}, &regrouped);
+    const pb::JournalVersion second_single = end_group(regrouped, regrouped.generation());
+    expect_base({second_single, single, regrouped}, &second_single);
+    expect_base({second_single, single, current_}, &second_single);
   }
+}
+
+TEST_F(JournalComparisonTest, RefusesALongerSingleSchedulerThatLacksARecordOfTheGroup) {
+  pb::JournalVersion continued = current_;
+  continued.set_position(current_.position() + 1);
+  for (const uint64_t reserved_number : {current_.generation(), current_.generation() + 1}) {
+    const pb::JournalVersion single = end_group(current_, reserved_number);
+    const pb::JournalVersion regrouped = add_generations(single, 1);
+    expect_base({single, continued, continued}, nullptr, reserved_number);
+    expect_base({single, continued, current_}, nullptr, reserved_number);
+    expect_base({single, continued, empty_}, nullptr, reserved_number);
+    expect_base({regrouped, continued, continued}, nullptr, reserved_number);
+    expect_base({regrouped, continued, regrouped}, &regrouped);
+  }
+}
+
+TEST_F(JournalComparisonTest, RefusesASingleSchedulerWhoseMemberHadNotFetchedTheLastGeneration) {
+  pb::JournalVersion single = end_group(common_, current_.generation());
+  single.set_position(current_.position() + 1);
+  expect_base({single, current_, current_}, nullptr);
+  expect_base({add_generations(single, 1), current_, current_}, nullptr);
+}
+
+TEST_F(JournalComparisonTest, RefusesDifferentJournalsOfTwoSingleSchedulers) {
+  pb::JournalVersion never_grouped;
+  never_grouped.set_position(5);
+  for (const pb::JournalVersion& single : {never_grouped, end_group(current_, current_.generation())}) {
+    expect_base({single, single, single}, &single);
+    pb::JournalVersion diverged = single;
+    diverged.set_content_digest(1);
+    expect_base({single, diverged, empty_}, nullptr);
+    diverged.set_position(single.position() + 1);
+    expect_base({single, diverged, empty_}, nullptr);
+    expect_base({single, diverged, diverged}, nullptr);
+  }
+}
+
+TEST_F(JournalComparisonTest, RefusesAFormerMemberThatContinuedPastItsSecondConversion) {
+  pb::JournalVersion single = end_group(current_, current_.generation());
+  const pb::JournalVersion regrouped = add_generations(single, 1);
+  single.set_position(single.position() + 1);
+  expect_base({regrouped, single, empty_}, nullptr);
+  expect_base({end_group(regrouped, regrouped.generation()), single, empty_}, nullptr);
+  expect_base({regrouped, single, regrouped}, &regrouped);
 }
 
 TEST_F(JournalComparisonTest, RefusesASingleSchedulerThatIsBehindTheGenerationThatItEnded) {

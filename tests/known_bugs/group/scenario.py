@@ -1,1 +1,0 @@
-../documented/scenario.py
