@@ -190,14 +190,24 @@ void check_no_computed_summary(std::span<const SheetRow> rows, const std::string
   }
 }
 
-// Whether `row` has a number that `first_row` does not have in that column.
-bool has_different_number(const SheetRow& row, const SheetRow& first_row) {
+// Whether `row` lacks a number of `first_row` and only repeats the others, as the method in "mean,NA,1" does after
+// "knn,5,1".
+bool is_without_parameters(const SheetRow& row, const SheetRow& first_row) {
+  bool has_number = false;
+  bool lacks_number = false;
+  bool has_missing_value = false;
   for (size_t column = 0; column < row.cells.size(); ++column) {
-    if (parse_rounded_number(remove_unit(row.cells[column])) &&
-        (column >= first_row.cells.size() || row.cells[column] != first_row.cells[column]))
-      return true;
+    const std::string& cell = row.cells[column];
+    const std::string first_cell = column < first_row.cells.size() ? first_row.cells[column] : "";
+    if (parse_rounded_number(remove_unit(cell))) {
+      if (cell != first_cell) return false;
+      has_number = true;
+    } else if (!cell.empty() && remove_unit(cell).empty()) {
+      has_missing_value = true;
+      lacks_number |= parse_rounded_number(remove_unit(first_cell)).has_value();
+    }
   }
-  return false;
+  return has_number ? lacks_number : has_missing_value;
 }
 
 // Rejects a row whose first filled cell is a label such as "Total", if it has fewer filled cells than another row, or
@@ -229,9 +239,7 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   for (size_t count = rows.size(); count > 1 && is_labelled(rows[count - 1]); --count) {
     const SheetRow& row = rows[count - 1];
     const auto label = find_label(row);
-    // A method without parameters, as in "mean,NA", summarizes nothing.
-    if (!std::all_of(label + 1, row.cells.end(), has_only_number_characters) && !has_different_number(row, rows[0]))
-      break;
+    if (is_without_parameters(row, rows[0])) break;
     if (label_counts[*label] == 1) {
       reject_at(format_location(path, row.line),
                 "the row starts with {} and no sample follows, so it may be a summary; delete it, or move it up if it "
