@@ -50,6 +50,7 @@ ShellBranches::ShellBranches(bool is_assigned) : is_assigned_(is_assigned) { ope
 void ShellBranches::scan_character(std::string_view before, std::string_view text) {
   if (before.empty() || !is_word_character(before.back())) scan_keyword(before, text);
   scan_operator(before, text);
+  if (" \t\n#\\"sv.find(text[0]) == std::string_view::npos) follows_operator_ = text[0] == '|' || text[0] == '&';
 }
 
 void ShellBranches::scan_keyword(std::string_view before, std::string_view text) {
@@ -73,7 +74,9 @@ void ShellBranches::scan_keyword(std::string_view before, std::string_view text)
     open_block(BlockKind::kLoop);
     blocks_.back().is_condition_negated = opens_with("until");
   } else if (opens_with("exit") || opens_with("return") || opens_with("break") || opens_with("continue")) {
-    // Outside a branch of `case`, the word is a pattern.
+    // After a substitution or quoted text, the word is an argument. Outside a branch of `case`, it is a pattern.
+    const std::string_view prefix = remove_trailing(before, " \t");
+    if (ends_with_one_of(prefix, ")`'") && prefix.size() != block.pattern_end) return;
     is_assigned_ |= block.kind != BlockKind::kCase || block.is_in_branch;
   } else if ((block.kind == BlockKind::kIf && opens_with("then")) ||
              (block.kind == BlockKind::kLoop && opens_with("do"))) {
@@ -101,6 +104,7 @@ void ShellBranches::scan_operator(std::string_view before, std::string_view text
   const char character = text[0];
   if (character == ')' && block.kind == BlockKind::kCase && !block.is_in_branch) {
     start_branch();
+    block.pattern_end = before.size() + 1;
     block.has_default_branch |=
         before.ends_with('*') && ends_with_one_of(before.substr(0, before.size() - 1), " \t\n;|");
   } else if (character == '|' || character == '&') {
@@ -110,7 +114,7 @@ void ShellBranches::scan_operator(std::string_view before, std::string_view text
     is_assigned_ = character == '|' ? list.is_assigned_at_pipeline_start : list.is_assigned_at_start;
     list.has_pipe = true;
     if (character == '&') start_list();
-  } else if (character == ';' || (character == '\n' && !ends_with_one_of(remove_trailing(before, " \t"), "|&"))) {
+  } else if (character == ';' || (character == '\n' && !follows_operator_)) {
     end_pipeline(';');
     if (block.kind == BlockKind::kCase && (text.starts_with(";;") || text.starts_with(";&"))) end_branch();
   }

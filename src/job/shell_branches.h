@@ -46,6 +46,7 @@ class ShellBranches {
     bool is_in_branch = false;
     bool has_default_branch = false;
     bool is_condition_negated = false;  // By `until`.
+    size_t pattern_end = 0;             // The position after the latest pattern of `case`.
     List list;
   };
 
@@ -59,6 +60,7 @@ class ShellBranches {
   void end_pipeline(char next_operator);
 
   bool is_assigned_;
+  bool follows_operator_ = false;  // Only blanks and comments follow |, && or ||, so a newline continues the list.
   std::vector<Block> blocks_;
 };
 

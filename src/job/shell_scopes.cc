@@ -19,20 +19,6 @@ bool starts_program(std::string_view word) {
   return name_end == word.end() || !is_in(*name_end, "=<>");
 }
 
-// Whether the shell continues after a failure of the subshell that the parenthesis or backquote after `before` opens.
-bool ignores_subshell_failure(std::string_view before, char opening_character) {
-  if (opening_character == '(') {
-    if (!before.ends_with('$')) return before.ends_with('<') || before.ends_with('>') || ends_with_word(before, "if");
-    before.remove_suffix(1);
-  }
-  // Only an assignment has the exit code of its command substitution.
-  if (before.ends_with('"')) before.remove_suffix(1);
-  if (!before.ends_with('=')) return true;
-  before.remove_suffix(1);
-  while (!before.empty() && is_word_character(before.back())) before.remove_suffix(1);
-  return !is_command_start(before) || ends_with_word(before, "if");
-}
-
 }  // namespace
 
 void ShellScopes::advance_to(size_t position) {
@@ -99,8 +85,6 @@ void ShellScopes::open_scope(ScopeKind kind, size_t end, char closing_character,
                      .kind = kind,
                      .is_assigned = is_assigned(is_literal),
                      .branches = ShellBranches(is_always_assigned(is_literal)),
-                     .is_literal = is_literal || scopes_.back().is_literal,
-                     .is_failure_ignored = scopes_.back().is_failure_ignored,
                      .is_assigned_for_program = is_always_assigned(/*is_escaped=*/true),
                      .is_in_document = scopes_.back().is_in_document});
 }
@@ -153,7 +137,6 @@ void ShellScopes::scan_character() {
     if (!rest.empty() && rest[0] != '\0') ++position_;
   } else if (character == '`') {
     open_scope(ScopeKind::kScript, scope.end, '`');
-    scopes_.back().is_failure_ignored |= ignores_subshell_failure(before, character);
   } else if (character == '{' && previous == '$') {
     open_scope(ScopeKind::kExpression, scope.end, '}');
   } else if (character == '(' && (scope.kind != ScopeKind::kExpandedText || previous == '$')) {
@@ -161,7 +144,6 @@ void ShellScopes::scan_character() {
     const bool is_arithmetic = rest.starts_with('(') || ends_with_word(before, "for") ||
                                (scope.kind == ScopeKind::kExpression && previous != '$');
     open_scope(is_arithmetic ? ScopeKind::kExpression : ScopeKind::kScript, scope.end, ')');
-    scopes_.back().is_failure_ignored |= !is_arithmetic && ignores_subshell_failure(before, character);
   } else if (character == '"' && scope.kind != ScopeKind::kExpandedText) {
     open_scope(ScopeKind::kExpandedText, scope.end, '"');
   } else if (!is_script) {

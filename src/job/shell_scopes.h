@@ -25,14 +25,9 @@ class ShellScopes {
   // `position` must not decrease.
   void advance_to(size_t position);
   void add_assignment(AssignmentKind kind);
-  // Whether an expansion at the present position may get an assigned value. `is_escaped` is for \$NAME.
-  bool is_assigned(bool is_escaped) const;
-  // Whether it does so whichever branches have run.
+  // Whether an expansion at the present position gets an assigned value, whichever branches have run. `is_escaped` is
+  // for \$NAME.
   bool is_always_assigned(bool is_escaped) const;
-  // Whether the present position is in text that is passed on unexpanded, as to another shell.
-  bool is_literal() const { return scopes_.back().is_literal; }
-  // Whether it is in a subshell whose failure does not stop the script, as in `echo "$(...)"`.
-  bool is_failure_ignored() const { return scopes_.back().is_failure_ignored; }
 
  private:
   enum class ScopeKind {
@@ -48,8 +43,6 @@ class ShellScopes {
     ScopeKind kind = ScopeKind::kScript;
     bool is_assigned = false;
     ShellBranches branches{};
-    bool is_literal = false;
-    bool is_failure_ignored = false;
     bool is_assigned_for_program = false;  // By an enclosing command, for text that only its program expands.
     AssignmentKind command_assignment = AssignmentKind::kNone;
     std::string_view document_delimiter;  // Of a here-document that starts after this line.
@@ -61,6 +54,8 @@ class ShellScopes {
     int case_depth = 0;  // In a `case` command, a closing parenthesis ends a pattern.
   };
 
+  // Whether an expansion at the present position may get an assigned value.
+  bool is_assigned(bool is_escaped) const;
   void scan_character();
   void end_command();
   void track_case_commands(std::string_view before, std::string_view word);

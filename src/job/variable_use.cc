@@ -1,6 +1,5 @@
 #include "job/variable_use.h"
 
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -40,26 +39,6 @@ bool has_default(std::string_view before, std::string_view after) {
 
 bool is_one_of(const std::string& word, std::initializer_list<std::string_view> words) {
   return std::ranges::find(words, word) != words.end();
-}
-
-// Whether the position between `before` and `after` is in a pipeline whose exit code is tested. Its commands run in
-// subshells, so their failure only selects a branch.
-bool is_in_tested_pipeline(std::string_view before, std::string_view after) {
-  before = before.substr(before.size() - std::min(before.size(), kMaxCommandPrefixBytes));
-  before.remove_prefix(before.find_last_of("\0\n;"sv) + 1);
-  after = after.substr(0, kMaxCommandPrefixBytes);
-  after = after.substr(0, after.find_first_of("\0\n;"sv));
-  const std::string list = absl::StrReplaceAll(std::string(after), {{"||", "&&"}});
-  const std::string earlier_list = absl::StrReplaceAll(std::string(before), {{"||", "&&"}});
-  const size_t pipeline_start = earlier_list.rfind("&&");
-  const size_t pipeline_end = list.find("&&");
-  if (earlier_list.find('|', pipeline_start == list.npos ? 0 : pipeline_start) == list.npos &&
-      list.find('|') >= pipeline_end)
-    return false;
-  const std::vector<std::string> words = absl::StrSplit(earlier_list, absl::ByAnyChar(" \t"));
-  return pipeline_end != list.npos || std::ranges::any_of(words, [](const std::string& word) {
-           return is_one_of(word, {"if", "elif", "while", "until", "!"});
-         });
 }
 
 // Removes the quoted values of IFS, whose blanks and separators do not end a word.
@@ -124,7 +103,6 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
 VariableUse find_variable_use(std::string_view arguments, std::string_view name) {
   VariableUse use = VariableUse::kNone;
   ShellScopes scopes(arguments);
-  const bool has_nounset = arguments.find("\0-euo\0"sv) != arguments.npos && arguments.find("set +") == arguments.npos;
   for_each_occurrence(arguments, name, [&](std::string_view before, std::string_view after) {
     scopes.advance_to(before.size());
     if (!is_expansion(before)) {
@@ -134,10 +112,8 @@ VariableUse find_variable_use(std::string_view arguments, std::string_view name)
       return true;
     }
     const bool is_escaped = before.substr(0, before.rfind('$')).ends_with('\\');
-    // If the assignment has not run, the shell fails at this expansion, so no wrong value is possible.
-    const bool fails_if_unset = has_nounset && !is_escaped && !scopes.is_literal() && !has_default(before, after) &&
-                                !scopes.is_failure_ignored() && !is_in_tested_pipeline(before, after);
-    if (fails_if_unset ? scopes.is_assigned(is_escaped) : scopes.is_always_assigned(is_escaped)) return true;
+    // `set -u` does not excuse an assignment that may not run, because it fails only the present subshell.
+    if (scopes.is_always_assigned(is_escaped)) return true;
     use = has_default(before, after) ? VariableUse::kWithDefault : VariableUse::kRequired;
     return use == VariableUse::kRequired;
   });

@@ -31,6 +31,9 @@ TEST(ShellBranchesTest, AssignmentThatMayNotRunLeavesUse) {
                                  "a |& read lane",
                                  "a && lane=1",
                                  "a ||\n lane=1",
+                                 "a && # Comment.\n\n lane=1",
+                                 "if a; then lane=1; else echo $(b) exit code; fi",
+                                 "case x in x) lane=1 ;; *) echo $(b) `c` exit ;; esac",
                                  "a && { b; lane=1; }",
                                  "lane=1 &",
                                  "{ lane=1; } &",
@@ -42,8 +45,7 @@ TEST(ShellBranchesTest, AssignmentThatMayNotRunLeavesUse) {
                                  "for x in $y; do lane=1; done"}) {
     EXPECT_EQ(find_strict_use(line + "\necho ${lane:-0}"), VariableUse::kWithDefault) << line;
     EXPECT_EQ(find_use(line + "\necho $lane"), VariableUse::kRequired) << line;
-    EXPECT_EQ(find_strict_use(line + "\necho $lane"), VariableUse::kNone) << line;
-    EXPECT_EQ(find_strict_use("set +u\n" + line + "\necho $lane"), VariableUse::kRequired) << line;
+    EXPECT_EQ(find_strict_use(line + "\necho $lane"), VariableUse::kRequired) << line;
     EXPECT_EQ(find_strict_use("sh -c '" + line + "\necho $lane'"), VariableUse::kRequired) << line;
   }
   for (const std::string script : {"if a; then lane=1; else echo $lane; fi", "lane=1 | echo $lane",
@@ -107,13 +109,12 @@ TEST(ShellBranchesTest, ExpansionWhoseFailureIsIgnoredIsUse) {
   };
   for (const std::string line : {"echo \"$(echo \"$lane\" | a)\"", "echo `a $lane`", "a < <(echo $lane)",
                                  "export x=$(a $lane)", "if echo $lane | a; then b; fi", "if a | b $lane; then c; fi",
-                                 "echo $lane | a || b", "if (a $lane); then b; fi"}) {
+                                 "echo $lane | a || b", "if (a $lane); then b; fi",
+                                 "if echo $lane \\\n | a; then b; fi", "if a | awk '{ b; c }' |\n d $lane; then e; fi",
+                                 "x=$(a $lane) || x=1", "(a $lane) || true", "f() { a $lane; }; echo $(f)"}) {
     EXPECT_EQ(find_use_after("a && lane=1", line), VariableUse::kRequired) << line;
     EXPECT_EQ(find_use_after("lane=1", line), VariableUse::kNone) << line;
   }
-  for (const std::string line : {"x=$(a $lane)", "x=\"$(a $lane | b)\"", "(a $lane)", "a $lane | b", "a $lane || b | c",
-                                 "if [ $lane = 1 ]; then a $lane | b; fi", "echo $(($lane + 1))", "echo $(a) $lane"})
-    EXPECT_EQ(find_use_after("a && lane=1", line), VariableUse::kNone) << line;
 }
 
 }  // namespace
