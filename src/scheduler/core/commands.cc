@@ -4,6 +4,7 @@
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/tasks.h"
+#include "scheduler/core/third_copies.h"
 
 namespace handoff {
 namespace {
@@ -112,6 +113,14 @@ bool Commands::evict_replica(Key object, WorkerIndex worker_index) {
   if (!state_.stall.evicted_replicas.emplace(object, worker_index).second) return false;
   handoff::evict_replica(state_, job, get_index(object), *worker, *cost);
   return true;
+}
+
+bool Commands::evict_third_copies(Key task, WorkerIndex worker_index, uint64_t min_free_bytes,
+                                  uint64_t max_free_bytes) {
+  const Job* job = find_task_job(task);
+  WorkerEntry* worker = find_worker(worker_index);
+  if (job == nullptr || worker == nullptr || is_paused()) return false;
+  return handoff::evict_third_copies(state_, *worker, min_free_bytes, max_free_bytes, task);
 }
 
 bool Commands::move_replica(Key object, WorkerIndex worker) {

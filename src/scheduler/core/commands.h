@@ -34,6 +34,8 @@ class Commands {
   bool start_probe(WorkerIndex worker, WorkerIndex source, uint64_t size_bytes, TimeUs max_duration_us);
   // Deletes a replica, complete or not. This and the next succeed once per replica between two starts of attempts.
   bool evict_replica(Key object, WorkerIndex worker);
+  // Frees between `min_free_bytes` and `max_free_bytes` for `task`, as third_copies.h describes.
+  bool evict_third_copies(Key task, WorkerIndex worker, uint64_t min_free_bytes, uint64_t max_free_bytes);
   // Works towards a further durable copy of a stored object, after which the one on `worker` may be evicted.
   bool move_replica(Key object, WorkerIndex worker);
 

@@ -3,6 +3,7 @@
 #include "scheduler/core/admission.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/third_copies.h"
 
 namespace handoff {
 namespace {
@@ -79,15 +80,21 @@ bool leaves_half_free(const WorkerEntry& worker, uint64_t size_bytes) {
   return worker.get_free_bytes() >= size_bytes + worker.capacity_bytes / 2;
 }
 
-// Admission has not booked a third copy, and a growing attempt cannot evict it. So such copies leave half of the disk
-// free, except for a small share of the free space.
-bool has_space_for_third_copy(const State& state, WorkerEntry& worker, uint64_t size_bytes) {
+// Whether a third copy is unlikely to be in a task's way: such copies leave half of the disk free, except for a small
+// share of the free space.
+bool is_third_copy_small(const State& state, WorkerEntry& worker, uint64_t size_bytes) {
   constexpr uint64_t kFreeBytesPerCopiedByte = 8;
   absl::erase_if(worker.margin_copy_bytes,
                  [&](const auto& entry) { return state.find_live_job(entry.first) == nullptr; });
   uint64_t copied_bytes = size_bytes;
   for (const auto& [id, bytes] : worker.margin_copy_bytes) copied_bytes += bytes;
   return leaves_half_free(worker, size_bytes) || copied_bytes <= worker.get_free_bytes() / kFreeBytesPerCopiedByte;
+}
+
+bool has_space_for_third_copy(const State& state, WorkerEntry& worker, uint64_t size_bytes) {
+  return is_third_copy_small(state, worker, size_bytes) ||
+         (state.now >= worker.third_copies.next_large_copy_at &&
+          worker.get_free_bytes() >= size_bytes + get_growth_margin_bytes(worker));
 }
 
 // Gives an irreplaceable object whose two copies share a machine a third on another.
@@ -111,7 +118,8 @@ void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
     if (target == nullptr || get_order(worker) > get_order(*target)) target = &worker;
   }
   if (target == nullptr) return;
-  const bool uses_margin = !target->replicas.contains(key) && !leaves_half_free(*target, size_bytes);
+  const bool uses_margin = !target->replicas.contains(key) && !leaves_half_free(*target, size_bytes) &&
+                           is_third_copy_small(state, *target, size_bytes);
   copy_to_target(state, job, object, *target);
   if (uses_margin && target->replicas.contains(key)) target->margin_copy_bytes[job.get_id()] += size_bytes;
 }

@@ -157,6 +157,12 @@ struct Demand {
 
 using ResourceCounts = absl::btree_map<std::string, uint64_t>;
 
+struct ThirdCopies {
+  TimeUs next_large_copy_at = 0;  // After an eviction, large ones would only be evicted again.
+  TimeUs next_scan_at = 0;        // Until then, `evictable_bytes` is trusted if it is too little.
+  uint64_t evictable_bytes = 0;
+};
+
 struct WorkerEntry {
   WorkerIndex index = 0;
   pb::WorkerRecord record;  // Journaled: only apply_record changes it.
@@ -194,6 +200,7 @@ struct WorkerEntry {
   bool leaves_with_replicas = false;             // As its last Shutdown said.
   bool shared_only_machine = false;              // When the pool was last measured, no worker was on another machine.
   absl::btree_map<JobId, uint64_t> margin_copy_bytes;  // Third copies that did not leave half of the disk free.
+  ThirdCopies third_copies;
   WorkerHealth health;
   TimeUs digest_due_at = 0;
   bool is_digest_pending = false;

@@ -8,8 +8,8 @@ namespace handoff::policy {
 // Returns the first task in `queue` whose group is not meant for another zone than that of `worker`.
 std::optional<Priority> find_zone_head(PolicyState& state, const JobState& job, const TaskQueue& queue,
                                        WorkerIndex worker);
-// Makes `worker` the home of `task` and of the other tasks of its part that have none. Returns false, and may only have
-// split the part, if the part needs more than `max_bytes` of disk space.
+// Makes `worker` the home of `task` and of the other tasks of its part that have none. If the part needs more than
+// `max_bytes` of disk space, it may only split the part, and returns whether it has evicted third copies for a retry.
 bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker, double max_bytes);
 // Whether the task's group is unclaimed and would stay whole.
 bool is_small_group(PolicyState& state, JobState& job, TaskIndex task);

@@ -1,0 +1,21 @@
+// Evicts third copies, which protect irreplaceable objects whose two required copies share a machine. Admission books
+// no space for them, so they yield to tasks.
+#pragma once
+
+#include <optional>
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// No third copy that is larger than a small share of the free space takes these bytes.
+inline uint64_t get_growth_margin_bytes(const WorkerEntry& worker) { return worker.capacity_bytes / 8; }
+
+// Evicts the largest third copies, except the inputs of `task`, until `max_free_bytes` are free or only small ones
+// remain. Evicts none if `min_free_bytes` cannot be reached. Returns whether it evicted any.
+bool evict_third_copies(State& state, WorkerEntry& worker, uint64_t min_free_bytes = 0,
+                        uint64_t max_free_bytes = UINT64_MAX, std::optional<Key> task = std::nullopt);
+// Evicts them if the last heartbeat shows that attempts outgrow their reservations and are about to fill the disk.
+void make_space_for_growing_attempts(State& state, WorkerEntry& worker);
+
+}  // namespace handoff
