@@ -19,12 +19,12 @@ scheduler restart ends it. A job that needs the sum of equal disks is not covere
 as in 0.4.0, so one further loss destroyed the output. `resolve_shortage` now withholds that one step during the wait, which can delay a
 job that needs it by ten minutes. The test is `SmallPeerTest.JobKeepsBothCopiesOfANeverOutputWhileTheLargestDiskIsLost`.
 
-**Third fix:** That tester found two more gaps, which 0.4.0 has too.
+**Third fix:** That tester found three more gaps, which 0.4.0 has too.
 
 - The lost disk was compared with those of all workers, also of one that has too few CPUs for the task. Both steps now also compare it
   with only the workers that can run a waiting job's first task (`LargeDiskWithTooFewCpusDoesNotEndTheWaitForACrashedWorker`).
 - A submit was refused if its `[files]` fitted only the lost disk. It is now accepted while a worker with such a disk is lost or absent
   (`SubmitCountsTheDiskOfACrashedWorkerForTheAbsenceTimeout`). If the worker stays away, the job fails later instead.
-
-**Open**, from the same tester and without a script: during the wait, `get_min_attempt_bytes` ignores a `disk` hint that exceeds every live
-disk. So a `rerun = "never"` task can start on a worker that is too small, and its command runs twice.
+- During the wait, a stall ignored a `disk` hint that exceeds every live disk. So a `rerun = "never"` task could start on a worker that is
+  too small, and its command ran twice. It now waits (`NeverTaskDoesNotStartBelowItsHintWhileTheLargestDiskIsLost`), for up to ten minutes
+  also if its hint is too high.

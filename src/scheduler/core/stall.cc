@@ -230,6 +230,9 @@ uint64_t get_min_attempt_bytes(const State& state, const Job& job, TaskIndex tas
                                const StallRules& rules) {
   if (!rules.may_overcommit) return estimate_attempt_bytes(job, task, worker);
   const uint64_t hint_bytes = job.graph->get_settings(task).disk_hint_bytes;
+  // A task with rerun=never is not tried on less space while a worker with more may return.
+  if (!job.can_rerun(task) && has_larger_lost_disk(state, job.get_demand(task)))
+    return std::max(job.get_row(task).min_disk_bytes, hint_bytes) + get_sandbox_input_bytes(job, task);
   const bool ignores_hint = (job.may_undercut_hints && state.stall.is_last_resort) ||
                             (!has_absent_worker(state) && std::cmp_greater(count_input_bytes(job, task) + hint_bytes,
                                                                            state.admission.largest_limit_bytes));

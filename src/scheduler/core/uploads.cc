@@ -59,6 +59,7 @@ void place_uploads(State& state, Job& job, bool has_lasting_failure) {
     if (target == nullptr) return;
     start_download(state, job, object, *target, kClientSource, true);
     uploads.in_flight[object] = 0;
+    state.uploading_jobs.insert(job.get_id());
   }
 }
 
@@ -196,7 +197,8 @@ void cancel_push(State& state, Job& job, ObjectIndex object) {
 
 void check_submitter(State& state, Job& job) {
   const JobUploads& uploads = job.uploads;
-  if (job.counts.open_upload_count == 0) state.uploading_jobs.erase(job.get_id());
+  // A push can outlast its upload, if the silent holder that it was to replace has returned.
+  if (job.counts.open_upload_count == 0 && uploads.in_flight.empty()) state.uploading_jobs.erase(job.get_id());
   const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
   if (state.now < last_contact_at + kUploadTimeoutUs || !job.totals.submit_error().empty()) return;
   if (count_open_files(job) == 0) return cancel_all_pushes(state, job);

@@ -237,6 +237,24 @@ TEST_F(SmallPeerTest, LargeDiskWithTooFewCpusDoesNotEndTheWaitForACrashedWorker)
   EXPECT_EQ(query_status(1).job_status().state(), "failed");
 }
 
+TEST_F(SmallPeerTest, NeverTaskDoesNotStartBelowItsHintWhileTheLargestDiskIsLost) {
+  start_worker(1, 1, kDiskLimitBytes);
+  start_worker(kLargeId, 1, kLargeLimitBytes);
+  run_for(kSecond);
+  limit_bytes_by_worker_.erase(kLargeId);
+  scheduler_->handle_disconnect(kLargeId);
+  run_for(2 * options_.lease_us);
+  submit_job(
+      compile_json_lines(R"({"name":"acquire","command":"true","outputs":["x"],"disk":2000000000,"rerun":"never"})")
+          .value()
+          .graph);
+  run_for(kAbsenceTimeoutUs / 2);
+  EXPECT_THAT(assigned_attempts_[1], SizeIs(0));
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+  run_for(kAbsenceTimeoutUs);
+  EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
+}
+
 TEST_F(SmallPeerTest, SubmitCountsTheDiskOfACrashedWorkerForTheAbsenceTimeout) {
   const auto graph = compile_json_lines(R"({"files":{"reads":"reads"}}
 {"name":"align","command":"true","inputs":["files/reads"]})",

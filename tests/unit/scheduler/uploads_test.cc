@@ -73,5 +73,53 @@ TEST_F(SchedulerTest, RepeatedSubmitCountsAsContactWithTheSubmitter) {
   EXPECT_EQ(query_status(1).job_status().state(), "running");
 }
 
+// Worker 2 has the files and falls silent. Worker 1 has a failing disk, so one copy suffices once worker 2 is back.
+TEST_F(SchedulerTest, PushesThatOutlastTheirUploadsAreCancelled) {
+  const auto graph =
+      compile_json_lines(R"({"files":{"a":"a","b":"b","c":"c"}}
+{"name":"align","command":"true","inputs":["files/a","files/b","files/c"],"cpus":8})",
+                         {.known_contents = {{"a", {100, {7, 1}}}, {"b", {100, {8, 1}}}, {"c", {100, {9, 1}}}}})
+          .value()
+          .graph;
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_upload()->set_job(1);
+  connect_worker(2);
+  responsive_worker_ids_ = {2};
+  advance_time(2 * options_.lease_us);
+  responsive_worker_ids_ = {1};
+  submit_job(graph);
+  scheduler_->handle_client_request(kClientConnection, request);
+  connect_worker(1);
+  uint64_t fetch_id = 0;
+  for (const UploadRecord& upload : graph->get_uploads()) {
+    pb::WorkerMessage message;
+    to_proto(ObjectId{1, upload.object, 1}, message.mutable_fetch_finished()->mutable_id());
+    message.mutable_fetch_finished()->set_fetch_id(++fetch_id);
+    send_message(2, message);
+  }
+  for (const pb::SchedulerMessage& command : advance_time(options_.lease_us * 65 / 100)) {
+    if (!command.has_fetch()) continue;
+    pb::WorkerMessage message;
+    *message.mutable_fetch_failed()->mutable_id() = command.fetch().id();
+    message.mutable_fetch_failed()->set_fetch_id(command.fetch().fetch_id());
+    message.mutable_fetch_failed()->set_cause(pb::FetchFailed::CAUSE_LOCAL_DISK);
+    send_message(1, message);
+  }
+  advance_time(options_.lease_us / 5);
+  scheduler_->handle_client_request(kClientConnection, request);
+  const auto is_push = [](const pb::SchedulerMessage& command) {
+    return command.has_fetch() && command.fetch().source_address().empty();
+  };
+  ASSERT_EQ(std::ranges::count_if(take_messages(), is_push), 3);
+  responsive_worker_ids_ = {1, 2};
+  advance_time(kSecond);
+  ASSERT_EQ(query_status(1).job_status().unsaved_file_count(), 0);
+  int cancelled_count = 0;
+  for (const pb::SchedulerMessage& command : advance_time(90 * kSecond))
+    cancelled_count += command.delete_replicas().objects_size();
+  EXPECT_EQ(cancelled_count, 3);
+}
+
 }  // namespace
 }  // namespace handoff

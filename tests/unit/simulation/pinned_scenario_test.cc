@@ -61,5 +61,7 @@ TEST(PinnedScenarioTest, JobThatFitsDoesNotWaitForTheSecondCopyOfAResult) {
   expect_no_violation(1401401875, Focus::kRedundancy, true, /*timing_count=*/2);
 }
 
+TEST(PinnedScenarioTest, PushThatOutlastsItsUploadIsCancelled) { expect_no_violation(2100300547, std::nullopt, true); }
+
 }  // namespace
 }  // namespace handoff::simulation
