@@ -27,13 +27,13 @@ a background process now fails the task by a container's rules, and `background 
 
 | Regression | State |
 |---|---|
-| `time` in the wrapper omitted the command's CPU time and memory, because nobody waited for the subreaper | The reaper now waits for it if the command leaves no process: `test_wrapper_gets_the_resource_usage_of_the_command`. Otherwise open: `pipe_wrapper_misses_resource_usage` |
-| A wrapper with a pipe that it does not wait for gets a container's 2 s for signals, as in 0.4.0 | Open, not attempted: `logging_wrapper_hides_terminated_writer` |
+| `time` in the wrapper omitted the command's CPU time and memory, because nobody waited for the subreaper | Fixed. The reaper's exit was the shell's signal that the command had ended, so it could not wait. It now writes the exit code to the shell's pipe, and always waits |
+| A wrapper with a pipe that it does not wait for gets a container's 2 s for signals, as in 0.4.0 | [Fixed](bug-reaper-rules-differ.md) |
 | The inserted shell neither forwards nor survives a signal from `timeout` in the wrapper | Open, not attempted: `pipe_wrapper_breaks_signal_handler` |
-| A `grep` filter without a match counts as a writer once `out/` has changed | Open, not attempted: `pipe_wrapper_fails_grep_filter` |
+| A `grep` filter without a match counts as a writer once `out/` has changed | [Fixed](bug-reaper-rules-differ.md) |
 
 **Still open.** A list that does not start with `bash` or `sh` gets no inserted shell, for the [same reason](bug-container-hides-writers.md#the-command-was-a-list)
 as in a container. The script is `capturing_wrapper_hides_writer_of_list`.
 
 `seq 3 > out/x 2> >(grep ERR >&2)` failed in 4 of 50 tasks under a capturing wrapper, and in 3 of 50 without any, at a load average of 90. By reasoning, the subshell
-still has the output as its stdout at the command's exit. With the redirections in the other order, none of 50 failed.
+still has the output as its stdout at the command's exit. With the redirections in the other order, none of 50 failed. That is [fixed](bug-reaper-rules-differ.md) too.

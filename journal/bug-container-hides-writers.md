@@ -54,7 +54,7 @@ A tester, which is a model, killed a writer 1 s after the command's exit, as the
 **Fix.** SIGKILL has no handler, so the command's is pending or has taken effect at its exit. The reaper looks for it then. A later one counts
 at once for a process that has an output open, and code 137 of its shell after 250 ms, as outside. The test is in `test_capturing_wrappers.py`.
 
-**What remains.** The other signals keep the 2 s, because a handler can delay them. Without `/proc`, SIGKILL does too.
+**What remains.** Without `/proc`, every signal keeps the 2 s. With it, the other signals [now have 250 ms](bug-reaper-rules-differ.md).
 
 ## The command was a list
 

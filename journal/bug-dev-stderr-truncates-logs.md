@@ -46,3 +46,12 @@ without using a retry, even with `>>`: no event tells a
 truncation from a write. It runs a third time if only the second attempt reopens the other log. A writer that would have
 handled `EAGAIN` fails too. A reopened log has a thread, a copy and the drawbacks of a pipe, which
 `log_pipe_breaks_writers` and `pause_repeats_task_with_kept_logs` show. Other tasks keep the files, because their logs are no results.
+
+**Further attempts, none built in.** `log_pipe_breaks_writers` and `shorter_reopened_log_fails_task` stay open.
+
+| Option | Outcome |
+|---|---|
+| The file lease, as a prototype | It [lost 15% to 17% of the lines](bug-reopened-log-repeats-never-task.md) of a loop |
+| A pipe of 1 MiB | It only moves the size at which a write is rejected. And such pipes count towards `fs.pipe-user-pages-soft`: in an experiment, once an unprivileged user had used that up, each new pipe of that user had 8 kB |
+| Drop the comparison of sizes | It ends the needless failure, and `node ... > /dev/stderr` delivers 64 kB with exit code 0 again |
+| Read a full pipe only once a writer is blocked, and fail if none ever is | By reasoning: a complete log can end with a full pipe, and a blocking writer can follow a rejected one |

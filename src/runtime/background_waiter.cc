@@ -27,11 +27,13 @@ constexpr TimeUs kInspectionIntervalUs = kSecond;
 constexpr size_t kMaxProcessListBytes = 1000;
 constexpr auto kGrepPrograms = std::to_array<std::string_view>({"egrep", "fgrep", "grep"});
 
+bool is_grep(std::string_view program) { return std::ranges::count(kGrepPrograms, program) > 0; }
+
 // A signal that the process handles does not count: its exit code must not depend on when it takes that signal.
 bool has_pending_termination(pid_t process) {
-  constexpr uint64_t kMask = 1 << (SIGTERM - 1) | 1 << (SIGINT - 1) | 1 << (SIGHUP - 1) | 1 << (SIGKILL - 1);
   const std::string status = read_file(fmt::format("/proc/{}/status", process)).value_or("");
-  return (parse_labeled_number(status, "\nShdPnd:", 16) & ~parse_labeled_number(status, "\nSigCgt:", 16) & kMask) != 0;
+  return (parse_labeled_number(status, "\nShdPnd:", 16) & ~parse_labeled_number(status, "\nSigCgt:", 16) &
+          kTerminationSignalMask) != 0;
 }
 
 std::string describe_processes(const ProcessSet& processes) {
@@ -71,7 +73,7 @@ TaskError make_failed_orphan_error(const std::string& output, const std::string&
   const bool is_signal = exit.signal_number != 0;
   return {.message = fmt::format(
               "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}. "
-              "If that is harmless, as for `>(grep ...)` without a match, append `|| true` to its command. "
+              "If that is harmless, as for `>(grep ... | sort)` without a match, append `|| true` to its command. "
               "After `kill $!`, add `wait $! || true`",
               output, processes, process, is_signal ? "was killed by signal" : "exited with code",
               is_signal ? exit.signal_number : exit.exit_code)};
@@ -158,7 +160,7 @@ BackgroundWaiter::Exemption BackgroundWaiter::choose_exemption(pid_t orphan,
   std::erase_if(programs, is_fork_without_exec);
   const size_t grep_count = std::erase_if(programs, [](pid_t process) {
     const std::string name = read_program_name(process);
-    return name.empty() || std::ranges::count(kGrepPrograms, name) > 0;
+    return name.empty() || is_grep(name);
   });
   if (programs.empty() && names_grep(sandbox_.get_spec())) {
     exemption.code_1_until_us = grep_count > 0 && reads_pipe ? INT64_MAX : kFirstInspectionUs;
@@ -217,13 +219,16 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
 std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
   std::optional<TaskError> error;
   for (const auto& [process, status] : launcher_.take_orphan_statuses(sandbox_.process)) {
-    const auto [exit_code, signal_number] = decode_wait_status(status);
+    const auto [exit_code, signal_number] = decode_wait_status(status.wait_status);
     const bool is_signal = signal_number != 0;
     if (is_signal) fatal_signals_.insert(signal_number);
     const Exemption exemption = exemptions_[process];
     exemptions_.erase(process);
-    const bool is_ignored = ended_processes_.erase(process) > 0 || waited_us_ <= exemption.any_status_until_us ||
-                            (exit_code == 1 && waited_us_ <= exemption.code_1_until_us);
+    // A grep that exits with 1 has finished its work. A subshell with that code may have skipped the rest of its own.
+    const bool is_grep_code =
+        exit_code == 1 && (status.program.empty() ? waited_us_ <= exemption.code_1_until_us : is_grep(status.program));
+    const bool is_ignored =
+        ended_processes_.erase(process) > 0 || waited_us_ <= exemption.any_status_until_us || is_grep_code;
     if (is_ignored || sandbox_.get_declared_output_count() == 0) continue;
     // The command's own `kill` may have caused this, with a delay if the process handles the signal.
     const bool may_be_intended = is_signal && (signal_number == SIGKILL ? read_oom_kill_count() == oom_kill_count_

@@ -42,7 +42,8 @@ JAVA_TOOL_OPTIONS=${JAVA_TOOL_OPTIONS/"$3"/"${TMPDIR:-/tmp}"}
 // miss the child of a process that exits meanwhile, so the wait ends after two empty scans. Counting iterations leaves
 // out the time in which the task is frozen. An exported SHELLOPTS may have set -e and -u, which the command must keep,
 // and BASH_ENV may have set IFS.
-// The reaper is that of container_orphans.h. It writes a line to the pipe if it cannot record a failed process.
+// The first line in the pipe is the command's exit code. The reaper is that of container_orphans.h. It writes a further
+// line if it cannot record a failed process.
 // The command is captured if it inherits a pipe or a socket that is not from the worker, other than as stdin: `conda
 // run` reads its stdout until EOF, and `micromamba run` a further descriptor. Then the wait depends on descriptor 199
 // alone, which the reaper holds, because the wrapper's own processes have the tag too.
@@ -104,9 +105,11 @@ handoff_wait() {
     'If that is harmless, append `|| true` to its command' >&2
   return 1
 }
-handoff_command=("${@:7}")
-{ .handoff/reaper; } 2>&- && handoff_command=(.handoff/reaper "$(type -P "$7")" "${@:7}")
-{ { "${handoff_command[@]}" 199>&1 >&198 198>&- && echo 0 || echo $?; } | handoff_wait "$5" "$6"; } 198>&1)sh";
+handoff_run() {
+  { .handoff/reaper; } 2>&- && exec .handoff/reaper "$(type -P "$1")" "$@" 199>&1 >&198 198>&-
+  "$@" 199>&1 >&198 198>&- && echo 0 || echo $?
+}
+{ handoff_run "${@:7}" | handoff_wait "$5" "$6"; } 198>&1)sh";
 
 // Precedes the Bash scripts for a command of sh, whose image need not have Bash. $0 is their text.
 std::string format_bash_search_script() {

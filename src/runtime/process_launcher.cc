@@ -287,7 +287,7 @@ ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
   return list_process_trees(std::move(roots));
 }
 
-std::map<pid_t, int> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
+std::map<pid_t, OrphanStatus> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
   return std::exchange(get_run(handle).orphan_statuses, {});
 }
@@ -310,20 +310,18 @@ ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
 }
 
 bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
-  if (owner != nullptr && orphan == owner->session_holder) {
-    siginfo_t information{};
-    if (::waitid(P_PID, orphan, &information, WEXITED | WNOHANG | WNOWAIT) != 0 || information.si_pid == 0)
-      return false;
-    const int status = information.si_code == CLD_EXITED ? W_EXITCODE(information.si_status, 0) : information.si_status;
-    if (status != 0) owner->orphan_statuses[orphan] = status;
-    return owner->has_holder_exited = true;
-  }
-  int status = 0;
+  if (owner == nullptr) return ::waitpid(orphan, nullptr, WNOHANG) != 0;
+  const bool is_holder = orphan == owner->session_holder;
+  siginfo_t information{};
+  if (::waitid(P_PID, orphan, &information, WEXITED | WNOHANG | WNOWAIT) != 0) return !is_holder;
+  if (information.si_pid == 0) return false;
+  const int status = information.si_code == CLD_EXITED ? W_EXITCODE(information.si_status, 0) : information.si_status;
+  if (status != 0)
+    owner->orphan_statuses[orphan] = {status, is_fork_without_exec(orphan) ? "" : read_program_name(orphan)};
+  if (is_holder) return owner->has_holder_exited = true;
   rusage usage{};
-  if (::wait4(orphan, &status, WNOHANG, &usage) == 0) return false;
-  if (owner == nullptr) return true;
+  ::wait4(orphan, nullptr, WNOHANG, &usage);
   add_usage(usage, owner->exit);
-  if (status != 0) owner->orphan_statuses[orphan] = status;
   return true;
 }
 

@@ -46,6 +46,12 @@ struct ProcessExit {
   uint64_t max_resident_bytes = 0;  // Of one process, with mapped files. 0: no more than the worker's own.
 };
 
+// A process that has outlived its parent, and has then ended with a nonzero status.
+struct OrphanStatus {
+  int wait_status = 0;
+  std::string program;  // The name of the last one that it has executed, or "" for a subshell.
+};
+
 // Lets other threads observe and kill one run of a command.
 class ProcessHandle {
  public:
@@ -96,8 +102,8 @@ class ProcessLauncher {
   // counts as the run's. Only during `wait_for_background`.
   void reap_leader(ProcessHandle& handle);
 
-  // Returns the nonzero wait statuses of the run's orphans since the last call. Only during run_command.
-  std::map<pid_t, int> take_orphan_statuses(const ProcessHandle& handle);
+  // Returns the run's orphans that have failed since the last call. Only during run_command.
+  std::map<pid_t, OrphanStatus> take_orphan_statuses(const ProcessHandle& handle);
 
   // Reaps orphans that have exited, and kills those without an owner that are older than every running command.
   void collect_orphans() { collect_orphans_of(nullptr); }
@@ -111,7 +117,7 @@ class ProcessLauncher {
     const Command* command = nullptr;
     TimeUs started_at_us = 0;
     ProcessExit exit;  // Accumulates the usage of the reaped orphans.
-    std::map<pid_t, int> orphan_statuses;
+    std::map<pid_t, OrphanStatus> orphan_statuses;
     pid_t session_holder = 0;  // Reserves the id of the session, as a zombie if necessary. 0: the leader.
     bool has_holder_exited = false;
   };

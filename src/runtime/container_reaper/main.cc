@@ -1,4 +1,4 @@
-// Runs its arguments as a command, exits with that command's code, and leaves a child subreaper that records how the
+// Runs its arguments as a command, and writes that command's exit code to the shell's pipe. It then records how the
 // command's orphans end, and kills them if the command fails or the shell stops waiting. Without arguments, it exits
 // with 0. It runs in any container, and each sandbox gets a copy, so it uses no C library. See
 // journal/bug-container-hides-writers.md.
@@ -114,18 +114,23 @@ long read_local_id(long process) {
   return id;
 }
 
-// Returns true also if the process has no status in /proc.
+// Returns the hexadecimal number after `label` in the text of a status file, or 0.
+uint64_t parse_signal_mask(const Text& status, const Text& label) {
+  const char* next = status.bytes;
+  while (*next != '\0' && !starts_with(next, label.bytes)) ++next;
+  if (*next == '\0') return 0;
+  uint64_t mask = 0;
+  for (next += label.size; *next >= '0'; ++next) mask = 16 * mask + (*next <= '9' ? *next - '0' : *next - 'a' + 10);
+  return mask;
+}
+
+// A signal that the process handles does not count. Returns true also if the process has no status in /proc.
 bool may_have_pending_kill(long process) {
-  constexpr char kLabel[] = "\nShdPnd:\t";
-  constexpr size_t kDigitIndex = 13;  // Of 16 hexadecimal digits. SIGKILL is the lowest bit of this one.
-  Text text;
-  load_file(append_process_directory(text, process).append_text("/status"));
-  for (const char* next = text.bytes; next + sizeof(kLabel) + kDigitIndex < text.bytes + text.size; ++next) {
-    if (!starts_with(next, kLabel)) continue;
-    const char digit = next[sizeof(kLabel) - 1 + kDigitIndex];
-    return (digit <= '9' ? digit - '0' : digit - 'a') % 2 != 0;
-  }
-  return true;
+  Text status;
+  load_file(append_process_directory(status, process).append_text("/status"));
+  const uint64_t pending_mask = parse_signal_mask(status, Text().append_text("\nShdPnd:\t"));
+  const uint64_t handled_mask = parse_signal_mask(status, Text().append_text("\nSigCgt:\t"));
+  return status.size == 0 || (pending_mask & ~handled_mask & kTerminationSignalMask) != 0;
 }
 
 // A process loses its address space before its descriptors.
@@ -167,15 +172,42 @@ bool is_grep(long process) {
   return name.has_prefix("grep\n") || name.has_prefix("egrep\n") || name.has_prefix("fgrep\n");
 }
 
-void inspect_tree(long process, const Text& output_directory, bool reads_pipe, int depth, OrphanRecord& record) {
-  record.runs_grep |= reads_pipe && is_grep(process);
+// Returns false for a subshell, and if the process has no entry in /proc.
+bool has_executed_program(long process) {
+  constexpr int kFlagsIndex = 6;  // Among the fields after the name.
+  constexpr long kForkWithoutExecFlag = 0x40;
+  Text text;
+  load_file(append_process_directory(text, process).append_text("/stat"));
+  const char* next = text.bytes + text.size;
+  while (next > text.bytes && *next != ')') --next;
+  for (int space_count = 0; *next != '\0' && space_count <= kFlagsIndex;) space_count += *next++ == ' ';
+  return *next != '\0' && (parse_number(next) & kForkWithoutExecFlag) == 0;
+}
+
+// Whether `process` may be a stage of a pipeline that `orphan` has started.
+bool may_be_in_pipeline(long process, long orphan) {
+  const auto may_be_new_pipe = [&](int descriptor) {
+    const long inode = read_pipe_inode(process, descriptor);
+    return inode != 0 && (inode < 0 || inode != read_pipe_inode(orphan, descriptor));
+  };
+  return process != orphan && (may_be_new_pipe(0) || may_be_new_pipe(1));
+}
+
+void inspect_tree(long process, long orphan, const Text& output_directory, int depth, OrphanRecord& record) {
+  // The name is read last, because a subshell may execute grep meanwhile.
+  const bool is_single_program = has_executed_program(process) && !may_be_in_pipeline(process, orphan);
+  if (is_grep(process)) {
+    record.runs_grep |= read_pipe_inode(orphan, 0) > 0;
+  } else {
+    record.runs_other_program |= is_single_program;
+  }
   for (int descriptor = 1; descriptor <= kLastInspectedDescriptor; ++descriptor) {
     Text target;
     if (descriptor != 2) read_descriptor_target(process, descriptor, target);
     record.writes_output |= target.has_prefix(output_directory.bytes);
   }
   if (depth < kMaxTreeDepth) {
-    visit_children(process, [&](long child) { inspect_tree(child, output_directory, reads_pipe, depth + 1, record); });
+    visit_children(process, [&](long child) { inspect_tree(child, orphan, output_directory, depth + 1, record); });
   }
 }
 
@@ -213,7 +245,9 @@ class OrphanTable {
     visit_children(self_, [&](long child) {
       // At the command's exit, a `>(...)` may not have had its pipe as stdin yet.
       const long stdin_pipe = read_pipe_inode(child, 0);
-      inspect_tree(child, directory, stdin_pipe > 0, 0, find_child(child).record);
+      OrphanRecord& record = find_child(child).record;
+      record.is_grep = is_grep(child);
+      inspect_tree(child, child, directory, 0, record);
       for (Entry& entry : entries_) entry.record.feeds_unread_pipe &= entry.stdout_pipe != stdin_pipe;
     });
   }
@@ -295,14 +329,11 @@ bool is_shell_waiting() {
   return (request.revents & POLLERR) == 0;
 }
 
-void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long command_exit_ns) {
+void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long command_exit_ns, long start_ms) {
   const uint64_t child_signal = 1 << (SIGCHLD - 1);
   make_call(SYS_rt_sigprocmask, SIG_BLOCK, &child_signal, nullptr, sizeof(child_signal));
-  orphans.inspect_pipes();
-  orphans.inspect_processes();
-  const long start_ms = read_time_ms();
-  int status = 0;
-  for (long process; (process = make_call(SYS_wait4, -1, &status, WNOHANG)) >= 0;) {
+  for (siginfo_t ended; make_call(SYS_waitid, P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) >= 0;) {
+    const long process = ended.si_pid;
     if (process == 0 && !is_shell_waiting()) {
       // The record fails the task even if the wrapper drops the shell's exit code.
       const auto killed_process = static_cast<int32_t>(orphans.kill_processes());
@@ -315,6 +346,10 @@ void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long comman
       orphans.inspect_processes();
       continue;
     }
+    // The zombie still has the name of its last program.
+    if (ended.si_code == CLD_EXITED && ended.si_status == 1) orphans.inspect_processes();
+    int status = 0;
+    make_call(SYS_wait4, process, &status);
     OrphanRecord record = orphans.take_record(process);
     if (status == 0 || !keeps_records) continue;
     record.wait_status = status;
@@ -323,11 +358,6 @@ void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long comman
     report_orphan(record);
   }
 }
-
-struct CommandResult {
-  unsigned char exit_code = 1;  // As a shell would report it. A missing code is a failure.
-  bool has_orphans = true;
-};
 
 // Reaps the zombies, which have ended before the command. Returns whether a child remains.
 bool reap_zombies() {
@@ -338,7 +368,7 @@ bool reap_zombies() {
   return process != -ECHILD;
 }
 
-// Writes the CommandResult to `result_descriptor`.
+// Writes one byte, the exit code as a shell would report it, to `result_descriptor`.
 [[noreturn]] void reap_processes(char** arguments, char** environment, int result_descriptor) {
   make_call(SYS_prctl, PR_SET_CHILD_SUBREAPER, 1);
   // While SIGCHLD is ignored, the kernel discards exit statuses. In the kernel's sigaction, zeros mean SIG_DFL.
@@ -359,14 +389,17 @@ bool reap_zombies() {
   }
   const long command_exit_ns = read_time_ns(CLOCK_REALTIME);
   const unsigned char exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
-  const CommandResult result{.exit_code = exit_code, .has_orphans = reap_zombies()};
-  make_call(SYS_write, result_descriptor, &result, sizeof(result));
-  if (!result.has_orphans) exit_process(0);
+  const bool has_orphans = reap_zombies();
   static OrphanTable orphans;
-  if (exit_code == 0) {
-    record_failed_orphans(orphans, keeps_records, command_exit_ns);
-  } else {
+  if (has_orphans) {
     orphans.inspect_pipes();
+    orphans.inspect_processes();
+  }
+  const long start_ms = read_time_ms();
+  make_call(SYS_write, result_descriptor, &exit_code, sizeof(exit_code));
+  if (exit_code == 0) {
+    record_failed_orphans(orphans, keeps_records, command_exit_ns, start_ms);
+  } else {
     orphans.kill_processes();
   }
   exit_process(0);
@@ -384,11 +417,14 @@ extern "C" [[noreturn]] void run_reaper(long* stack) {
   const long subreaper = make_call(SYS_clone, SIGCHLD);
   if (subreaper == 0) reap_processes(arguments + 1, arguments + argument_count + 1, ends[1]);
   make_call(SYS_close, ends[1]);
-  CommandResult result;
-  make_call(SYS_read, ends[0], &result, sizeof(result));
+  unsigned char exit_code = 1;  // A missing code, as after the command's `kill $PPID`, is a failure.
+  make_call(SYS_read, ends[0], &exit_code, sizeof(exit_code));
+  Text line;
+  line.append_number(exit_code).append_text("\n");
+  make_call(SYS_write, kShellPipeDescriptor, +line.bytes, line.size);
   // Only a wait passes the command's resource usage on to the wrapper, which may be `time`.
-  if (!result.has_orphans) make_call(SYS_wait4, subreaper);
-  exit_process(result.exit_code);
+  make_call(SYS_wait4, subreaper);
+  exit_process(0);
 }
 
 }  // namespace handoff::worker

@@ -1,7 +1,5 @@
 """With keep_logs, a log that the task reopens is a pipe: fsync fails, and a nonblocking write fails or is lost.
 
-A complete log that fills the pipe and is shorter than in the first attempt fails the task too.
-
 With --control, the tasks have no keep_logs.
 """
 
@@ -22,7 +20,6 @@ def show_bug(cluster):
         "fsync": f"{sys.executable} -c 'import os; os.fsync(1)'",
         "error": f"{nonblocking}; seq 3000000",
         "truncated": f"{sys.executable} -c '{BRIEF_WRITER}'",
-        "shorter": "[ -p /dev/stdout ] && size=1M || size=2M; dd if=/dev/zero bs=$size count=1 status=none",
     }
     tasks = [
         make_task(name, f"{text}; : >> /dev/stdout; echo a > out/x", keep_logs=not IS_CONTROL)

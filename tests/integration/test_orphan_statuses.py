@@ -1,0 +1,94 @@
+"""The status of a process that outlives its command has the same effect with and without a wrapper."""
+
+import sys
+
+import pytest
+from harness import read_tree
+from test_background_processes import CONTAINER, get_exit, make_tasks
+from test_capturing_wrappers import EXIT_PIPE_WRAPPER, run_tasks
+from test_container_writers import HOST_PROC_CONTAINER
+from test_exit_codes import AFTER_EXIT
+from test_harmless_exit_codes import STARTED
+
+WRAPPERS = {"exit-pipe": EXIT_PIPE_WRAPPER, "container": CONTAINER, "host-proc": HOST_PROC_CONTAINER}
+
+
+def make_wrapped_tasks(commands, wrappers):
+    return [
+        task
+        for suffix, wrapper in wrappers.items()
+        for task in make_tasks({f"{name}-{suffix}": command for name, command in commands.items()}, wrapper=wrapper)
+    ]
+
+
+def test_terminated_writer_fails_the_task(start_cluster, results):
+    writer = f"echo a; touch started; {AFTER_EXIT}"
+    commands = {
+        "signal": f"({writer}; kill -TERM $BASHPID) > out/x & {STARTED}",
+        "handler": f"(trap 'exit 143' TERM; {writer}; kill -TERM $BASHPID) > out/x & {STARTED}",
+    }
+    tasks = make_wrapped_tasks(commands, WRAPPERS)
+    own_kill = f"(echo a; touch started; exec sleep 600) > out/x & {STARTED}; kill $!"
+    healthy_tasks = make_wrapped_tasks({"own-kill": own_kill}, WRAPPERS)
+    cluster = run_tasks(start_cluster, results, tasks + healthy_tasks, exit_code=1)
+    assert read_tree(results) == {f"{task['name']}/x": "a\n" for task in healthy_tasks}
+    for task in tasks:
+        assert "killed by signal 15" in get_exit(cluster, task["name"])["message"], task["name"]
+
+
+def test_process_that_ends_as_grep_without_a_match_fails_no_task(start_cluster, results):
+    commands = {
+        "late": f"echo a > out/x 2> >({AFTER_EXIT}; grep -v WARN >&2)",
+        "beside-writer": f"exec 2> >(grep ERROR >&2); ({AFTER_EXIT}; echo a) > out/x &",
+        "writer": f"echo b > >({AFTER_EXIT}; echo a > out/x; grep ERROR >> out/x)",
+    }
+    tasks = make_tasks(commands) + make_wrapped_tasks(commands, WRAPPERS)
+    run_tasks(start_cluster, results, tasks, exit_code=0)
+    assert read_tree(results) == {f"{task['name']}/x": "a\n" for task in tasks}
+
+
+def test_other_errors_around_grep_fail_the_task(start_cluster, results):
+    commands = {
+        "skipped-rest": f"echo b > >({AFTER_EXIT}; grep ERROR > out/x; echo a >> out/x)",
+        "code-2": f"echo b > >({AFTER_EXIT}; grep -f absent > out/x)",
+    }
+    tasks = make_tasks(commands) + make_wrapped_tasks(commands, WRAPPERS)
+    # At the command's exit, this filter runs only grep, whose input stays open until after that.
+    filter_text = "grep a > matches; sh -c 'cat matches >> out/x; exit 1'"
+    wait_for_grep = "until [ -e matches ]; do sleep 0.02; done"
+    command = f": > out/x; exec 3> >({filter_text}); echo a >&3; {wait_for_grep}; ({AFTER_EXIT}) &"
+    tasks += make_tasks({"program-after-grep": command})
+    cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
+    for task in tasks:
+        assert "may be incomplete" in get_exit(cluster, task["name"])["message"], task["name"]
+
+
+def test_filter_that_fails_at_once_does_not_pass_for_grep(start_cluster, tmp_path, results):
+    # Ends as soon as the reaper waits for orphans, or like AFTER_EXIT if the kernel does not show that.
+    (tmp_path / "filter.sh").write_text("""touch started
+until [[ $(cat /proc/$1/wchan) == *sigtimedwait* || -s .handoff/background ]]; do sleep 0.02; done
+exit 1
+""")
+    prefix = "echo a | grep a > out/x; exec 3>"
+    commands = {
+        "program": f"{prefix} >(bash {tmp_path}/filter.sh $PPID); {STARTED}",
+        "subshell": f"{prefix} >(bash {tmp_path}/filter.sh $PPID; echo b >> out/x); {STARTED}",
+    }
+    tasks = make_wrapped_tasks(commands, {"exit-pipe": EXIT_PIPE_WRAPPER, "container": CONTAINER})
+    cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
+    for task in tasks:
+        assert "exited with code 1" in get_exit(cluster, task["name"])["message"], task["name"]
+
+
+@pytest.mark.parametrize("background", ["wait", "kill"])
+def test_wrapper_gets_the_resource_usage_of_a_command_that_leaves_a_process(start_cluster, results, background):
+    measuring_program = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, file=open('out/x', 'w'))"
+    )
+    size_kib = 200_000
+    helper = AFTER_EXIT if background == "wait" else "sleep 600"
+    command = f"{sys.executable} -c 'bytearray([1]) * {size_kib * 1024}'; ({helper}) &"
+    wrapper = [sys.executable, "-c", measuring_program, *EXIT_PIPE_WRAPPER]
+    run_tasks(start_cluster, results, make_tasks({"t": command}, wrapper=wrapper, background=background), exit_code=0)
+    assert int(read_tree(results)["t/x"]) >= size_kib
