@@ -14,9 +14,9 @@
   results directory was held, but no resume found it, so its `never` task ran again; such a job is no longer stopped once a task has run.
   With the first change alone, a collector with three silent holders and a lease of 500 ms did not give up within 100 s, as their timeouts
   counted as a gap in its failures.
-- **What remains:** That `submit` waits for the port without a timeout (`blocked_submit_without_results_waits`). The collector's turn
-  through the workers was checked by a script on real processes and has no regression test.
-- **Tests:** `tests/faults/test_closed_ports.py`.
+- **What remains:** That `submit` waits for the port without a timeout (`blocked_submit_without_results_waits`). An exit of that client alone
+  does not help: 60 s later the scheduler stops the job for its silent submitter, and the finished tasks are lost all the same. The wait loses nothing.
+- **Tests:** `tests/faults/test_closed_ports.py`, and `SilentPortsTest` for the collector's turn through the workers.
 - **Cost:** A client that loses the data ports, but not the scheduler, for over 5 minutes must be started again. With many silent
   ports, the error comes only after each has timed out.
 - **Rejected on paper:** Holding the job whose results cannot be delivered. A hold expires, its outputs may be evicted, and a takeover
