@@ -16,6 +16,8 @@
 - **Tests:** `tests/integration/test_resume_optional_inputs.py`.
 - **Cost:** To get a partial result in place of a complete one, the user must move the complete one away. Jobs that an earlier
   release has submitted keep the old behavior.
-- **Open:** `partial_result_meets_complete_sibling`, found by another tester (a model). Only the ancestors of the intact result are
-  protected, and not the other ancestors of its readers. By reasoning, protecting those too would make the optional inputs of every task
-  that reads a kept result required, which is the usual resume of a cohort. A fix has to compare the samples on both paths. It was not tried.
+- **Siblings:** Another tester (a model) showed a report that read a kept complete result together with another step's new partial
+  one, because only the ancestors of the kept result were protected. Protecting all ancestors of its readers would end the usual resume
+  of a cohort, in which a new sample may fail. So they require only the optional inputs that depend on a running task behind an optional
+  input of a protected task. `tests/integration/test_resume_partial_siblings.py` has both cases. The protected tasks count together, so
+  with several kept results an input can be required that only another report's result has.

@@ -1,0 +1,48 @@
+"""In a resume, no task reads a kept complete result together with a new output that lacks one of its samples."""
+
+import pytest
+from harness import read_tree
+from test_resume_lineage import make_copy, make_task, resume
+
+
+def make_gather(name, sources, **keys):
+    return make_task(name, "cat in/*/x > out/x", optional_inputs=[f"{source}/x" for source in sources], **keys)
+
+
+def make_samples(directory, names):
+    """A task fails if the file with its name is missing. The path is relative, so that no resume compares it."""
+    for name in names:
+        (directory / name).write_text(f"{name}\n")
+    return [make_task(name, f"(cd {directory}; cat {name}) > out/x", is_result=False) for name in names]
+
+
+@pytest.mark.parametrize("is_indirect", [False, True])
+def test_report_waits_for_the_sample_that_a_kept_result_has(cluster, results, tmp_path, is_indirect):
+    tasks = make_samples(tmp_path, "ab") + [make_copy(f"sort-{name}", f"{name}/x", is_result=False) for name in "ab"]
+    tasks += [
+        make_gather("counts", "ab"),
+        make_gather("depths", ["sort-a", "sort-b"] if is_indirect else "ab"),
+        make_task("report", "paste in/counts/x in/depths/x > out/x", ["counts/x", "depths/x"]),
+    ]
+    job = cluster.write_job(tasks)
+    resume(cluster, job, results)
+    expected_tree = read_tree(results)
+    for path in (tmp_path / "a", results / "depths/x", results / "report/x"):
+        path.unlink()
+    resume(cluster, job, results, exit_code=1)
+    assert read_tree(results) == {"counts/x": "a\nb\n"}
+    (tmp_path / "a").write_text("a\n")
+    resume(cluster, job, results)
+    assert read_tree(results) == expected_tree
+
+
+def test_report_omits_a_sample_that_no_kept_result_has(cluster, results, tmp_path):
+    tasks = [*make_samples(tmp_path, "abc"), make_gather("counts", "ab")]
+    resume(cluster, cluster.write_job(tasks), results)
+    (tmp_path / "c").unlink()
+    tasks += [
+        make_gather("depths", "abc"),
+        make_task("report", "paste in/counts/x in/depths/x > out/x", ["counts/x", "depths/x"]),
+    ]
+    resume(cluster, cluster.write_job(tasks), results, exit_code=1)
+    assert read_tree(results)["report/x"] == "a\ta\nb\tb\n"
