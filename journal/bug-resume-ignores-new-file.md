@@ -5,28 +5,41 @@ arrived, every resume kept that result.
 
 **Cause.** A submit dropped the paths without data, so "absent" could not be told from "not recorded by that release".
 
-**Fix.** A cell's absent path gets a record with the time 0, unless it has one already. Data in such a path needs `--rerun-env` or
-`--ignore-env`. A cell that names a result of the job is exempt.
+**Fix.** An absent path in a cell, in `env` or in a command gets a record with the time 0, unless it has one already. Data in such a
+path needs `--rerun-env` or `--ignore-env`. An empty file or a directory that a command names is no data, as those are mostly locks
+and working directories. Nor does a path of `env` or a command count that a command redirects to. An attach does not ask about a variable that the
+command does not expand, because the job may just have created that log or cache; the next resume does. Without these two rules, existing
+tests of such jobs were refused.
+
+If the path has a record with data, a `missing` line names it and the tasks that run without it. Its return outdates only what that job
+made from those tasks.
+
+A path that is a result of the job is compared by task. It never counts for its producer, nor for the ancestors that name it too, so a
+destination column no longer reruns them in every resume. For any other task, even the first delivery is a change. The exception is a
+column that the producer gets as well and that the task's command does not expand, because every step of a row gets it by default.
 
 | Rejected by reasoning | Why |
 |---|---|
 | Recompute without asking | A cell may name a file that the tasks write. The first resume would repeat the whole job |
 | Record the absence at the end of the job | It misses a transfer that ends while the job runs |
-| The same for `env` and the command | Their absent paths are mostly logs and caches that the tasks create, so most first resumes would be refused |
+| Replace the record of a missing file with an absent one | After an outage of a mount, the choice would be to recompute the whole campaign or to ignore the file |
+| Exempt a result always and for every task | It keeps the outdated results of a task that reads it through its cell |
 
-**Test.** `tests/integration/test_resume_named_paths.py`.
+**What failed.** The first fix covered only cells, because the absent paths of `env` and commands are often logs and caches. Another
+tester (a model) showed the stale results that this left. It also exempted a result for every task, but only until its first delivery.
+And it refused an unchanged resume after `submit` and `collect`, because the submit did not know the results directory, and if the cell
+was a dangling link to the result. Now `collect` marks the results among the absent paths, and links are followed.
 
-**Cost.** If the tasks create a cell's path, the first resume asks once. So does the resume after you have supplied a missing file, if
-the job is held or another task of that row has a result. A cell's absent path adds one line to the manifest.
+**Test.** `tests/integration/test_resume_named_paths.py` and `test_resume_appearing_files.py`.
 
-**Open.** `resume_ignores_env_file_that_appears`. A file that was recorded, was missing during a later job and returned unchanged
-does not outdate that job's results either.
+**Cost.** If the tasks create such a path, the first resume asks once, and an attach may need `--ignore-env`. So does the resume after you have supplied a missing file, if
+the job is held or another task that names it has a result. An absent path adds one line to the manifest. A result that a command
+names is now protected from an overwrite like one that a cell names.
 
-`resume_ignores_result_that_appears` and `named_result_never_becomes_current`, found by another tester (a model), are open too. The
-exemption of a result holds for every task, and only until its first delivery. It should hold always, but only for the producer and its
-ancestors. That needs a comparison by task instead of by path, and was not tried. By reasoning, exempting a result always and for every
-task would keep the outdated results of a task that reads it through its cell.
+**Open.**
 
-**Second attempt.** That tester also showed that the first fix refused an unchanged resume after `submit` and `collect`, because the
-submit did not know the results directory, and if the cell was a dangling link to the result. Now `collect` marks the results among the
-absent paths, and links are followed. A cell that names the results directory still needs a choice once the user puts a file there.
+| Script | Why |
+|---|---|
+| `resume_ignores_file_missing_during_job` | The file has the same size and modification time at both submits, and the client sees nothing in between. Its ctime would show a rename, but not the outage of a mount, and would make a moved data set outdate every result |
+| `resume_ignores_result_that_script_reads` | The job file is the same as one whose script ignores a destination column. Asking there would refuse the first resume of each such job, which a tester has reported as a bug |
+| `named_results_directory_needs_choice` | The tasks may read any file of a directory that they get, so the refusal is the safe answer |

@@ -277,12 +277,14 @@ absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common
   HANDOFF_RETURN_IF_ERROR(check_original_directory(status, arguments.results_directory, *prepared.manifest));
   ResumeOptions options{.choices = arguments.variable_choices};
   HANDOFF_ASSIGN_OR_RETURN(options.held_job, fetch_job_records(*client, status));
+  options.held_job->is_running = true;
   const bool needs_worker = !prepared.manifest->environments.empty() || options.held_job->environment.is_known();
   if (needs_worker) {
     HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
   }
-  return JobComparison{check_live_job_current(prepared.resumed.job, *prepared.manifest, options),
-                       needs_worker && !options.environment.is_known()};
+  return JobComparison{
+      check_live_job_current(prepared.resumed.job, arguments.results_directory, *prepared.manifest, options),
+      needs_worker && !options.environment.is_known()};
 }
 
 // The submitter's claim has excluded other jobs since the submit. The claim of a collector, which has no definition,

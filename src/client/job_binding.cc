@@ -109,8 +109,10 @@ absl::Status record_external_files(SchedulerClient& client, JobKey job, const Re
                                    const fs::path& directory, Manifest* manifest) {
   HANDOFF_ASSIGN_OR_RETURN(std::vector<pb::ExternalFile> files, fetch_external_files(client, job.job));
   HANDOFF_RETURN_IF_ERROR(mark_undelivered_results(directory, claim.get_record().result_paths, &files));
-  return ResultDirectory::append_lines(directory, manifest,
-                                       [&] { return format_external_lines(job.token, files, *manifest); });
+  return ResultDirectory::append_lines(directory, manifest, [&] {
+    return format_missing_lines(job.token, {.paths = list_missing_paths(files, *manifest)}) +
+           format_external_lines(job.token, files, *manifest);
+  });
 }
 
 // Fails if the job of `status` is live and has a path of `claim`. It has lost its own claim, because the directory was

@@ -101,6 +101,8 @@ void parse_external_line(const Fields& fields, Manifest* manifest) {
       absl::CUnescape(fields[3], &path)) {
     ExternalFileState& previous = manifest->external_files.try_emplace(path, state).first->second;
     state.revision = previous.matches(state) ? previous.revision : ++manifest->external_revision;
+    state.is_first_delivery =
+        previous.matches(state) ? previous.is_first_delivery : previous.size_bytes == kUndeliveredResult;
     previous = state;
     if (!path.starts_with('/')) manifest->spellings[path][state.revision] = state.modified_at_ns;
   }
@@ -113,6 +115,19 @@ void parse_external_line(const Fields& fields, Manifest* manifest) {
   }
   if (uint64_t token = 0; fields.size() == 3 && fields[0] == "submitted" && absl::SimpleHexAtoi(fields[1], &token))
     manifest->external_revisions_at_submit[token] = manifest->external_revision;
+}
+
+void parse_missing_line(const Fields& fields, Manifest* manifest) {
+  uint64_t token = 0;
+  std::string path;
+  if (fields.size() != 5 || fields[0] != "missing" || !absl::SimpleHexAtoi(fields[1], &token) ||
+      !absl::CUnescape(fields[3], &path))
+    return;
+  MissingFiles& files = manifest->missing_files[token];
+  files.paths.insert(std::move(path));
+  for (const absl::string_view digits : absl::StrSplit(fields[2], ',')) {
+    if (uint64_t fingerprint = 0; absl::SimpleHexAtoi(digits, &fingerprint)) files.fingerprints.insert(fingerprint);
+  }
 }
 
 void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest) {
@@ -154,6 +169,7 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   if (fields.back() != kEndField) return;
   parse_environment_line(fields, manifest);
   parse_external_line(fields, manifest);
+  parse_missing_line(fields, manifest);
   parse_ancestors_line(fields, manifest);
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, *manifest, &job)) {
     for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= !other_job.matches(job);
@@ -363,6 +379,27 @@ std::string format_external_lines(uint64_t token, const std::vector<pb::External
   }
   if (lines.empty() && manifest.external_revision == 0) return lines;
   return lines + fmt::format("submitted\t{:016x}\t{}\n", token, kEndField);
+}
+
+std::set<std::string> list_missing_paths(const std::vector<pb::ExternalFile>& files, const Manifest& manifest) {
+  std::set<std::string> paths;
+  for (const pb::ExternalFile& file : files) {
+    const auto entry = manifest.external_files.find(file.path());
+    if (entry != manifest.external_files.end() && !entry->second.is_absent() &&
+        ExternalFileState::from_proto(file).is_absent() && file.size_bytes() != kUndeliveredResult)
+      paths.insert(file.path());
+  }
+  return paths;
+}
+
+std::string format_missing_lines(uint64_t token, const MissingFiles& files) {
+  std::string lines;
+  std::string fingerprints = fmt::format("{:016x}", fmt::join(files.fingerprints, ","));
+  for (const std::string& path : files.paths) {
+    lines += fmt::format("missing\t{:016x}\t{}\t{}\t{}\n", token, std::exchange(fingerprints, ""),
+                         absl::Utf8SafeCEscape(path), kEndField);
+  }
+  return lines;
 }
 
 std::string format_supplied_lines(uint64_t token, const std::vector<SuppliedTask>& tasks) {

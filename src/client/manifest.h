@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -82,7 +83,8 @@ struct ExternalFileState {
   uint64_t size_bytes = 0;
   int64_t modified_at_ns = 0;
   uint32_t content_digest = 0;
-  uint64_t revision = 0;  // Manifest::external_revision after its last change. 0: it has never changed.
+  uint64_t revision = 0;           // Manifest::external_revision after its last change. 0: it has never changed.
+  bool is_first_delivery = false;  // That change was from the size kUndeliveredResult.
 
   static ExternalFileState from_proto(const pb::ExternalFile& file) {
     return {file.size_bytes(), file.modified_at_ns(), file.content_digest()};
@@ -91,7 +93,7 @@ struct ExternalFileState {
   bool is_absent() const { return modified_at_ns == 0; }
   // Compares the contents if both are known, and otherwise the times. `other` is the later state.
   bool matches(const ExternalFileState& other) const {
-    if (other.is_absent() || size_bytes == kUndeliveredResult) return true;
+    if (other.is_absent() || (is_absent() && other.modified_at_ns == kEmptyFileTime)) return true;
     if (content_digest != 0 && other.content_digest != 0)
       return size_bytes == other.size_bytes && content_digest == other.content_digest;
     return size_bytes == other.size_bytes && modified_at_ns == other.modified_at_ns;
@@ -102,6 +104,12 @@ struct ExternalFileState {
 struct SuppliedTask {
   uint64_t token = 0;  // Of the job that ran it.
   uint64_t fingerprint = 0;
+};
+
+// The paths that had no data at the submit of a job, although they had some at an earlier one.
+struct MissingFiles {
+  std::set<std::string> paths;
+  std::set<uint64_t> fingerprints;  // Of the tasks that name one and were not skipped. Empty: none was skipped.
 };
 
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
@@ -122,6 +130,7 @@ struct Manifest {
   uint64_t external_revision = 0;                                // Increases with each change of an external file.
   std::map<uint64_t, uint64_t> external_revisions_at_submit;     // By token.
   std::map<uint64_t, std::vector<SuppliedTask>> supplied_tasks;  // By the token of the resumed job.
+  std::map<uint64_t, MissingFiles> missing_files;                // By token.
   // By make_spelling_key, the digest of each spelling by the `external_revision` from which it was recorded.
   absl::flat_hash_map<std::string, std::map<uint64_t, int64_t>> spellings;
   uint64_t parsed_bytes = 0;
@@ -179,6 +188,9 @@ std::string format_assumption_line(uint64_t token, const AssumedEnvironment& ass
 std::string format_choice_lines(const VariableChoices& choices, const Manifest& manifest);
 // Returns the lines by which `manifest` records that the job with `token` was submitted with `files`.
 std::string format_external_lines(uint64_t token, const std::vector<pb::ExternalFile>& files, const Manifest& manifest);
+// Returns the paths of `files` that have no data, and whose last record in `manifest` has some.
+std::set<std::string> list_missing_paths(const std::vector<pb::ExternalFile>& files, const Manifest& manifest);
+std::string format_missing_lines(uint64_t token, const MissingFiles& files);
 std::string format_supplied_lines(uint64_t token, const std::vector<SuppliedTask>& tasks);
 std::string format_overwrite_line(JobKey job);
 // Must precede the other lines of `job` in each append.

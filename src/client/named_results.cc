@@ -38,14 +38,34 @@ absl::Status check_named_directories(const JobGraph& graph, const std::vector<bo
   return absl::OkStatus();
 }
 
+// Returns for each of `paths` the index of the one of `result_paths` that it is or lies in. Neither need exist.
+absl::StatusOr<std::vector<std::optional<size_t>>> find_containing_results(const fs::path& results_directory,
+                                                                           const std::vector<std::string>& result_paths,
+                                                                           const std::vector<std::string>& paths) {
+  HANDOFF_ASSIGN_OR_RETURN(const ResultLocations locations, locate_results(results_directory, result_paths));
+  absl::flat_hash_map<std::string_view, size_t> indexes_by_location;
+  for (size_t index = 0; index < result_paths.size(); ++index)
+    indexes_by_location[locations.result_paths[index]] = index;
+  std::vector<std::optional<size_t>> indexes(paths.size());
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const std::string location = resolve_links(paths[index]);
+    std::string_view path = location;
+    while (!indexes_by_location.contains(path) && remove_last_component(path)) continue;
+    if (const auto entry = indexes_by_location.find(path); entry != indexes_by_location.end())
+      indexes[index] = entry->second;
+  }
+  return indexes;
+}
+
 }  // namespace
 
 absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>& is_skipped, const Manifest& manifest,
                                  const std::filesystem::path& results_directory) {
   std::vector<pb::ExternalFile> files = graph.list_external_files();
-  // A directory in a result has no state either, so the file system decides which paths are absent.
-  std::erase_if(files,
-                [](const pb::ExternalFile& file) { return !file.path().starts_with('/') || !has_entry(file.path()); });
+  // A directory without files has no state either, so the file system decides which paths are absent.
+  std::erase_if(files, [](const pb::ExternalFile& file) {
+    return !file.path().starts_with('/') || file.size_bytes() == kUnresponsivePath || !has_entry(file.path());
+  });
   HANDOFF_RETURN_IF_ERROR(check_named_directories(graph, is_skipped, files, manifest, results_directory));
   std::vector<std::string> names;
   std::vector<TaskIndex> producers;
@@ -84,19 +104,39 @@ absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>&
   return absl::OkStatus();
 }
 
+absl::flat_hash_map<std::string, TaskIndex> find_result_producers(const JobGraph& graph,
+                                                                  const std::vector<std::string>& paths,
+                                                                  const fs::path& results_directory) {
+  absl::flat_hash_map<std::string, TaskIndex> producers_by_path;
+  if (paths.empty()) return producers_by_path;
+  std::vector<std::string> names;
+  std::vector<TaskIndex> producers;
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (!graph.is_result(object)) continue;
+    names.push_back(graph.get_object_name(object));
+    producers.push_back(graph.get_producer(object));
+  }
+  // After an error no path is exempt, which keeps no outdated result.
+  const auto indexes = find_containing_results(results_directory, names, paths);
+  for (size_t index = 0; indexes.ok() && index < paths.size(); ++index) {
+    if (const std::optional<size_t> result = (*indexes)[index]) producers_by_path[paths[index]] = producers[*result];
+  }
+  return producers_by_path;
+}
+
 absl::Status mark_undelivered_results(const fs::path& results_directory, const std::vector<std::string>& result_paths,
                                       std::vector<pb::ExternalFile>* files) {
-  const auto is_absent = [](const pb::ExternalFile& file) { return ExternalFileState::from_proto(file).is_absent(); };
-  if (std::ranges::none_of(*files, is_absent)) return absl::OkStatus();
-  HANDOFF_ASSIGN_OR_RETURN(const ResultLocations locations, locate_results(results_directory, result_paths));
-  const absl::flat_hash_set<std::string_view> result_locations(locations.result_paths.begin(),
-                                                               locations.result_paths.end());
+  std::vector<pb::ExternalFile*> absent_files;
+  std::vector<std::string> paths;
   for (pb::ExternalFile& file : *files) {
-    if (!is_absent(file)) continue;
-    const std::string location = resolve_links(file.path());
-    std::string_view path = location;
-    while (!result_locations.contains(path) && remove_last_component(path)) continue;
-    if (result_locations.contains(path)) file.set_size_bytes(kUndeliveredResult);
+    if (!ExternalFileState::from_proto(file).is_absent()) continue;
+    absent_files.push_back(&file);
+    paths.push_back(file.path());
+  }
+  if (paths.empty()) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const auto indexes, find_containing_results(results_directory, result_paths, paths));
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (indexes[index]) absent_files[index]->set_size_bytes(kUndeliveredResult);
   }
   return absl::OkStatus();
 }

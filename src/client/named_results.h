@@ -16,6 +16,11 @@ namespace handoff {
 absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>& is_skipped, const Manifest& manifest,
                                  const std::filesystem::path& results_directory);
 
+// Returns, by path, the producer of the result of `graph` that each of `paths` is or lies in.
+absl::flat_hash_map<std::string, TaskIndex> find_result_producers(const JobGraph& graph,
+                                                                  const std::vector<std::string>& paths,
+                                                                  const std::filesystem::path& results_directory);
+
 // Gives the size kUndeliveredResult to the absent `files` that are or lie in one of `result_paths`, which are relative
 // to `results_directory`. A submit without a results directory cannot do that.
 absl::Status mark_undelivered_results(const std::filesystem::path& results_directory,

@@ -6,27 +6,36 @@ namespace {
 // If `job` was submitted without a results directory, only `manifest` knows which of its absent paths are results.
 std::vector<pb::ExternalFile> list_compared_files(const HeldJob& job, const Manifest& manifest) {
   std::vector<pb::ExternalFile> files = job.external_files;
-  std::erase_if(files, [&](const pb::ExternalFile& file) {
+  for (pb::ExternalFile& file : files) {
     const auto record = manifest.external_files.find(file.path());
-    return ExternalFileState::from_proto(file).is_absent() && record != manifest.external_files.end() &&
-           record->second.size_bytes == kUndeliveredResult;
-  });
+    if (ExternalFileState::from_proto(file).is_absent() && record != manifest.external_files.end() &&
+        record->second.size_bytes == kUndeliveredResult)
+      file.set_size_bytes(kUndeliveredResult);
+  }
   return files;
+}
+
+ExternalRevisions mark_running_job(ExternalRevisions revisions, const std::optional<HeldJob>& job) {
+  for (auto& [path, revision] : revisions) revision.is_job_running = job && job->is_running;
+  return revisions;
 }
 
 }  // namespace
 
-OutsideChanges::OutsideChanges(const JobGraph& graph, const Manifest& manifest, VariableChoices choices,
-                               const std::optional<HeldJob>& job)
+OutsideChanges::OutsideChanges(const JobGraph& graph, const Manifest& manifest, std::filesystem::path results_directory,
+                               VariableChoices choices, const std::optional<HeldJob>& job)
     : graph_(graph),
       manifest_(manifest),
+      results_directory_(std::move(results_directory)),
       choices_(std::move(choices)),
       job_(job ? &*job : nullptr),
       job_token_(job ? shorten_token(job->token) : 0),
-      manifest_changes_(graph, find_external_revisions(graph, manifest), choices_),
+      manifest_changes_(graph, mark_running_job(find_external_revisions(graph, manifest), job), choices_,
+                        results_directory_),
       job_changes_(graph,
-                   job ? find_external_revisions(graph, list_compared_files(*job, manifest)) : ExternalRevisions(),
-                   choices_),
+                   job ? mark_running_job(find_external_revisions(graph, list_compared_files(*job, manifest)), job)
+                       : ExternalRevisions(),
+                   choices_, results_directory_),
       spellings_(list_spellings(graph)) {}
 
 void OutsideChanges::set_environment(EnvironmentDigests environment) {
@@ -39,6 +48,7 @@ const ExternalChange* OutsideChanges::find_file_change(TaskIndex task, uint64_t 
   if (change == nullptr && token == job_token_) change = job_changes_.find_change(task, 0);
   const JobChanges& changes = get_job_changes(token);
   if (change == nullptr) change = changes.spellings->find_change(task, 0);
+  if (change == nullptr && changes.returned_files) change = changes.returned_files->find_change(task, 0);
   return change != nullptr || changes.supplied.empty() ? change : changes.supplied[task].file;
 }
 
@@ -53,9 +63,14 @@ const OutsideChanges::JobChanges& OutsideChanges::get_job_changes(uint64_t token
   JobChanges& changes = entry->second;
   if (!is_new) return changes;
   const auto revisions = find_spelling_revisions(spellings_, manifest_, manifest_.get_external_revision(token));
-  changes.spellings =
-      &spelling_changes_.try_emplace(revisions, graph_, ExternalRevisions(revisions.begin(), revisions.end()), choices_)
-           .first->second;
+  changes.spellings = &spelling_changes_
+                           .try_emplace(revisions, graph_, ExternalRevisions(revisions.begin(), revisions.end()),
+                                        choices_, results_directory_)
+                           .first->second;
+  if (const auto missing = manifest_.missing_files.find(token); missing != manifest_.missing_files.end()) {
+    changes.returned_files.emplace(graph_, find_external_revisions(graph_, missing->second), choices_,
+                                   results_directory_, missing->second.fingerprints);
+  }
   EnvironmentDigests earlier = manifest_.get_environment(token).digests;
   if (job_ != nullptr && token == job_token_) earlier.add_workers(job_->environment);
   changes.own_variables = earlier.list_changes(environment_);

@@ -22,14 +22,15 @@ struct HeldJob {
   std::string token;
   EnvironmentDigests environment;  // Of the workers that have run its tasks.
   std::vector<pb::ExternalFile> external_files;
+  bool is_running = false;
 };
 
 // A task also has the changes of the outputs that its job was supplied with by earlier jobs, if it descends from them.
 class OutsideChanges {
  public:
   // `graph`, `manifest` and `job` must outlive the object. Changes that `choices` ignores are left out.
-  OutsideChanges(const JobGraph& graph, const Manifest& manifest, VariableChoices choices,
-                 const std::optional<HeldJob>& job);
+  OutsideChanges(const JobGraph& graph, const Manifest& manifest, std::filesystem::path results_directory,
+                 VariableChoices choices, const std::optional<HeldJob>& job);
 
   // Sets the environment of the present workers, which is unknown at first.
   void set_environment(EnvironmentDigests environment);
@@ -49,6 +50,7 @@ class OutsideChanges {
 
   struct JobChanges {
     const ExternalChanges* spellings = nullptr;
+    std::optional<ExternalChanges> returned_files;  // Those that were missing at the job's submit.
     std::set<std::string> own_variables;
     std::set<std::string> all_variables;   // Also those of the supplied outputs.
     std::vector<SuppliedChange> supplied;  // By task. Empty if no supplied output has a change.
@@ -59,6 +61,7 @@ class OutsideChanges {
 
   const JobGraph& graph_;
   const Manifest& manifest_;
+  const std::filesystem::path results_directory_;
   const VariableChoices choices_;
   const HeldJob* const job_;
   const uint64_t job_token_;
@@ -66,7 +69,7 @@ class OutsideChanges {
   const ExternalChanges job_changes_;
   const std::vector<pb::ExternalFile> spellings_;
   EnvironmentDigests environment_;
-  mutable std::map<std::map<std::string, uint64_t>, ExternalChanges> spelling_changes_;  // By their revisions.
+  mutable std::map<std::map<std::string, ExternalRevision>, ExternalChanges> spelling_changes_;  // By their revisions.
   mutable std::map<uint64_t, JobChanges> changes_by_token_;
   mutable absl::flat_hash_map<uint64_t, TaskIndex> tasks_by_fingerprint_;
 };

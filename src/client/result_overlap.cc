@@ -177,15 +177,18 @@ absl::Status check_moved_sources(const fs::path& directory, const Manifest& mani
 }
 
 absl::Status check_command_sources(const fs::path& directory, const Manifest& manifest, const JobGraph& graph) {
-  std::vector<std::string> source_paths;
-  for (const std::string_view path : list_command_paths(graph.get_data())) {
-    if (std::error_code error; fs::is_regular_file(path, error)) source_paths.emplace_back(path);
-  }
+  const std::set<std::string_view> command_paths = list_command_paths(graph.get_data());
   std::vector<std::string> unrecorded_paths;
-  for (ObjectIndex object = 0; object < graph.get_object_count() && !source_paths.empty(); ++object) {
+  for (ObjectIndex object = 0; object < graph.get_object_count() && !command_paths.empty(); ++object) {
     if (!graph.is_result(object)) continue;
     std::string path = graph.get_object_name(object);
     if (!manifest.results.contains(path) && has_entry(directory / path)) unrecorded_paths.push_back(std::move(path));
+  }
+  // A path may be on a hung mount, which is awaited only if a file is at risk.
+  if (unrecorded_paths.empty()) return absl::OkStatus();
+  std::vector<std::string> source_paths;
+  for (const std::string_view path : command_paths) {
+    if (std::error_code error; fs::is_regular_file(path, error)) source_paths.emplace_back(path);
   }
   return check_sources(directory, unrecorded_paths, source_paths);
 }

@@ -204,9 +204,11 @@ absl::Status check_variables_chosen(const ResumedJob& resumed) {
       fmt::join(names, ",")));
 }
 
-absl::Status check_live_job_current(const CompiledJob& job, const Manifest& manifest, const ResumeOptions& options) {
+absl::Status check_live_job_current(const CompiledJob& job, const std::filesystem::path& results_directory,
+                                    const Manifest& manifest, const ResumeOptions& options) {
   const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
-  OutsideChanges changes(graph, manifest, merge_choices(options.choices, manifest.choices), options.held_job);
+  OutsideChanges changes(graph, manifest, results_directory, merge_choices(options.choices, manifest.choices),
+                         options.held_job);
   changes.set_environment(options.environment);
   const HeldJob& live_job = options.held_job.value();
   const auto check_task = [&](TaskIndex task, uint64_t token) {
@@ -241,6 +243,7 @@ absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std:
   const uint64_t planned_revision = manifest->revision;
   return ResultDirectory::append_lines(results_directory, manifest, [&] {
     std::string lines = format_choice_lines(resumed.choices, *manifest) +
+                        format_missing_lines(token, find_missing_files(*resumed.job.graph, *manifest)) +
                         format_external_lines(token, resumed.job.graph->list_external_files(), *manifest) +
                         resumed.held_environment_line + format_supplied_lines(token, resumed.supplied_tasks);
     if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});

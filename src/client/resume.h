@@ -47,8 +47,9 @@ std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, 
 absl::Status check_variables_chosen(const ResumedJob& resumed);
 
 // Fails if `options.held_job`, a live job with the definition of `job`, was given other variables or external files
-// than a new submit would get, or keeps results that were. `manifest` is that of its results directory.
-absl::Status check_live_job_current(const CompiledJob& job, const Manifest& manifest, const ResumeOptions& options);
+// than a new submit would get, or keeps results that were. `manifest` is that of `results_directory`.
+absl::Status check_live_job_current(const CompiledJob& job, const std::filesystem::path& results_directory,
+                                    const Manifest& manifest, const ResumeOptions& options);
 
 // Records in `results_directory` what later commands must know about `resumed`, which is about to be submitted with
 // `token`.

@@ -41,7 +41,7 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const st
     : graph_(graph),
       manifest_(manifest),
       choices_(merge_choices(options.choices, manifest.choices)),
-      outside_changes_(graph, manifest, choices_, options.held_job),
+      outside_changes_(graph, manifest, results_directory, choices_, options.held_job),
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
       is_selected_(std::move(is_selected)),
@@ -55,7 +55,7 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const st
   if (compare_environments(options.environment)) select_skipped_tasks();
   collect_outside_changes();
   if (options.held_job) compare_held_job(*options.held_job);
-  find_supplied_tasks(options);
+  find_supplied_tasks(results_directory, options);
   const auto has_changed = [&](TaskIndex task) { return !is_skipped_[task] && is_new_or_changed(task); };
   if (std::ranges::any_of(graph.get_topological_order(), has_changed) ||
       std::ranges::count(results_, State::kOtherFingerprint, &Result::state) > 0)
@@ -164,9 +164,9 @@ void ResumePlan::compare_held_job(const HeldJob& held_job) {
 }
 
 // Only the scheduler knows which tasks it adopts, so each one that it may adopt counts.
-void ResumePlan::find_supplied_tasks(const ResumeOptions& options) {
+void ResumePlan::find_supplied_tasks(const std::filesystem::path& results_directory, const ResumeOptions& options) {
   if (list_chosen_variables(choices_, VariableChoice::kIgnore).empty()) return;
-  OutsideChanges all_changes(graph_, manifest_, {}, options.held_job);
+  OutsideChanges all_changes(graph_, manifest_, results_directory, {}, options.held_job);
   all_changes.set_environment(assumed_token_ == 0 ? options.environment
                                                   : manifest_.get_environment(assumed_token_).digests);
   const auto add_task = [&](TaskIndex task, uint64_t token) {

@@ -128,7 +128,7 @@ class ResumePlan {
   void collect_outside_changes();
   void select_skipped_tasks();
   void compare_held_job(const HeldJob& held_job);
-  void find_supplied_tasks(const ResumeOptions& options);
+  void find_supplied_tasks(const std::filesystem::path& results_directory, const ResumeOptions& options);
   void verify_results(const std::filesystem::path& results_directory, bool reads_results);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
   std::optional<DigestRecord> find_digest(TaskIndex task) const;

@@ -20,6 +20,7 @@
 #include "base/random.h"
 #include "job/local_files.h"
 #include "job/names.h"
+#include "job/path_probe.h"
 #include "job/sample_sheet.h"
 #include "job/shell_branches.h"
 #include "job/variable_use.h"
@@ -78,18 +79,18 @@ bool is_in_result(fs::path location, const PathSet& result_paths) {
 }
 
 // Sets the state of `file` to a digest of the names, sizes and times of the files below `directory`, or to 0 if it has
-// none. Leaves out `result_paths` and the metadata of results directories. A value of / is a placeholder, not an input.
+// none. Leaves out the `result_paths` below it and the metadata of results directories. A value of / is a placeholder,
+// not an input.
 void read_directory_state(const fs::path& directory, const PathSet& result_paths, ExternalFileRecord* file) {
   std::error_code error;
   const fs::path root = fs::canonical(directory, error);
-  if (is_in_result(root, result_paths)) file->size_bytes = kUndeliveredResult;
-  if (!root.has_relative_path() || file->size_bytes == kUndeliveredResult) return;
+  if (!root.has_relative_path()) return;
   std::string listing;
   size_t entry_count = 0;
   PathSet visited_paths;
   for (std::deque<fs::path> queue = {""}; !queue.empty(); queue.pop_front()) {
     const fs::path location = fs::canonical(root / queue.front(), error);
-    if (error || result_paths.contains(location.native())) continue;
+    if (error || (location != root && result_paths.contains(location.native()))) continue;
     if (!visited_paths.insert(location).second) {
       listing += fmt::format("{}///{}//", queue.front().native(), location.lexically_relative(root).native());
       continue;
@@ -127,15 +128,16 @@ void read_file_state(const std::string& path, absl::FunctionRef<const PathSet&()
   file->modified_at_ns = get_modification_time(status);
 }
 
-// A command often names a directory only to work in it, and may name a result of its job.
-void read_command_file_state(const std::string& path, absl::FunctionRef<const PathSet&()> get_result_paths,
+// Returns false for a path that gets no record. A command often names a directory only to work in it.
+bool read_command_file_state(const std::string& path, absl::FunctionRef<const PathSet&()> get_result_paths,
                              ExternalFileRecord* file) {
   std::error_code error;
-  if (!fs::is_regular_file(path, error)) return;
-  if (is_in_result(fs::canonical(path, error), get_result_paths())) return;
+  if (const fs::file_status status = fs::status(path, error); fs::exists(status) && !fs::is_regular_file(status))
+    return false;
   read_file_state(path, get_result_paths, file);
   // All empty files have the same content. Markers and locks are touched often.
-  if (file->size_bytes == 0 && file->modified_at_ns != 0) file->modified_at_ns = 1;
+  if (file->size_bytes == 0 && file->modified_at_ns != 0) file->modified_at_ns = kEmptyFileTime;
+  return true;
 }
 
 bool is_in(char character, std::string_view characters) { return characters.find(character) != characters.npos; }
@@ -158,13 +160,65 @@ bool precedes_written_path(std::string_view before) {
   return ends_with_word(before, "tee") || ends_with_word(before, "tee -a") || ends_with_word(before, "touch");
 }
 
+struct CommandPaths {
+  std::set<std::string_view> other_paths;
+  std::set<std::string_view> written_paths;
+};
+
+CommandPaths parse_command_paths(std::string_view arguments) {
+  CommandPaths paths;
+  for (size_t start = 0; (start = arguments.find('/', start)) != arguments.npos; ++start) {
+    const std::string_view before = arguments.substr(0, start);
+    if (!may_precede_path(before)) continue;
+    const std::string_view text = arguments.substr(start, PATH_MAX);
+    if (text.starts_with("//") || text.starts_with("/proc/") || text.starts_with("/sys/") || text.starts_with("/dev/"))
+      continue;
+    std::set<std::string_view>& target = precedes_written_path(before) ? paths.written_paths : paths.other_paths;
+    for (size_t end = 1; end <= text.size(); ++end) {
+      const char next = end == text.size() ? '\0' : text[end];
+      if (is_in(next, "$*?[{\\")) break;
+      if (!is_in(next, kWordDelimiters) && !is_in(next, kValueDelimiters) && next != '}') continue;
+      target.insert(text.substr(0, end));
+      if (!is_in(next, kValueDelimiters) || text.substr(end + 1).starts_with('/')) break;
+    }
+  }
+  return paths;
+}
+
+// Whether an expansion of `name` starts a path that `arguments` writes to.
+bool writes_to_variable(std::string_view arguments, std::string_view name) {
+  for (size_t start = 0; (start = arguments.find('$', start)) != arguments.npos; ++start) {
+    std::string_view text = arguments.substr(start + 1);
+    if (text.starts_with('{')) text.remove_prefix(1);
+    if (text.starts_with(name) && (text.size() == name.size() || !is_word_character(text[name.size()])) &&
+        precedes_written_path(arguments.substr(0, start)))
+      return true;
+  }
+  return false;
+}
+
+// Returns the paths in commands and in `env` that any command of `data` evidently writes to.
+PathSet list_written_paths(const GraphData& data) {
+  PathSet paths;
+  absl::flat_hash_set<std::pair<StringId, StringId>> known_commands;
+  for (const TaskTemplate& source : data.templates) {
+    if (!known_commands.emplace(source.arguments, source.environment).second) continue;
+    const std::string_view arguments = data.get_string(source.arguments);
+    for (const std::string_view path : parse_command_paths(arguments).written_paths) paths.emplace(path);
+    for_each_environment_path(data.get_string(source.environment), [&](std::string_view name, std::string_view path) {
+      if (writes_to_variable(arguments, name)) paths.emplace(path);
+    });
+  }
+  return paths;
+}
+
 StringId append_string(std::string_view text, GraphData* data) {
   data->string_bytes += text;
   data->string_offsets.push_back(data->string_bytes.size());
   return data->string_offsets.size() - 2;
 }
 
-// Appends only the paths of `env` and of commands that have a state or name a result.
+// Appends the paths of `env` and of commands that get a record.
 std::vector<ExternalFileRecord> read_path_states(const std::string& results_directory, GraphData* data) {
   absl::flat_hash_set<std::string_view> known_paths;
   std::vector<ExternalFileRecord> files;
@@ -178,7 +232,7 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
   for (const TaskTemplate& source : data->templates) {
     if (!environments.insert(source.environment).second) continue;
     for_each_environment_path(data->get_string(source.environment), [&](std::string_view, std::string_view path) {
-      if (known_paths.insert(path).second) other_paths.emplace_back(path);
+      if (path != "/" && known_paths.insert(path).second) other_paths.emplace_back(path);
     });
   }
   const size_t first_command_index = files.size() + other_paths.size();
@@ -193,21 +247,27 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
     return result_paths;
   };
   const size_t value_count = files.size();
-  files.resize(value_count + other_paths.size());
-  run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
-    if (index >= first_command_index)
-      return read_command_file_state(other_paths[index - value_count], get_result_paths, &files[index]);
-    read_file_state(
-        index < value_count ? std::string(data->get_string(files[index].path)) : other_paths[index - value_count],
-        get_result_paths, &files[index]);
+  const std::vector<bool> is_unresponsive = find_unresponsive_paths(other_paths);
+  std::vector<std::optional<ExternalFileRecord>> other_files(other_paths.size());
+  run_in_parallel(value_count + other_paths.size(), kStatThreadCount, [&](size_t index) {
+    if (index < value_count)
+      return read_file_state(std::string(data->get_string(files[index].path)), get_result_paths, &files[index]);
+    const std::string& path = other_paths[index - value_count];
+    std::optional<ExternalFileRecord>& file = other_files[index - value_count];
+    if (is_unresponsive[index - value_count]) {
+      file = ExternalFileRecord{kUnresponsivePath, hash_state(generate_random_hex(16))};
+      return;
+    }
+    file = ExternalFileRecord{};
+    if (index < first_command_index) return read_file_state(path, get_result_paths, &*file);
+    if (!read_command_file_state(path, get_result_paths, &*file)) file.reset();
   });
-  const auto is_absent = [](const ExternalFileRecord& file) {
-    return file.modified_at_ns == 0 && file.size_bytes != kUndeliveredResult;
-  };
-  for (size_t index = value_count; index < files.size(); ++index) {
-    if (!is_absent(files[index])) files[index].path = append_string(other_paths[index - value_count], data);
+  const PathSet written_paths = other_paths.empty() ? PathSet() : list_written_paths(*data);
+  for (size_t index = 0; index < other_paths.size(); ++index) {
+    const std::optional<ExternalFileRecord>& file = other_files[index];
+    if (file && (file->modified_at_ns != 0 || file->size_bytes != 0 || !written_paths.contains(other_paths[index])))
+      files.emplace_back(*file).path = append_string(other_paths[index], data);
   }
-  files.erase(std::remove_if(files.begin() + static_cast<ptrdiff_t>(value_count), files.end(), is_absent), files.end());
   return files;
 }
 
@@ -242,23 +302,7 @@ void for_each_environment_path(std::string_view environment,
 }
 
 std::set<std::string_view> list_command_paths(std::string_view arguments) {
-  std::set<std::string_view> paths;
-  std::set<std::string_view> written_paths;
-  for (size_t start = 0; (start = arguments.find('/', start)) != arguments.npos; ++start) {
-    const std::string_view before = arguments.substr(0, start);
-    if (!may_precede_path(before)) continue;
-    const std::string_view text = arguments.substr(start, PATH_MAX);
-    if (text.starts_with("//") || text.starts_with("/proc/") || text.starts_with("/sys/") || text.starts_with("/dev/"))
-      continue;
-    std::set<std::string_view>& target = precedes_written_path(before) ? written_paths : paths;
-    for (size_t end = 1; end <= text.size(); ++end) {
-      const char next = end == text.size() ? '\0' : text[end];
-      if (is_in(next, "$*?[{\\")) break;
-      if (!is_in(next, kWordDelimiters) && !is_in(next, kValueDelimiters) && next != '}') continue;
-      target.insert(text.substr(0, end));
-      if (!is_in(next, kValueDelimiters) || text.substr(end + 1).starts_with('/')) break;
-    }
-  }
+  auto [paths, written_paths] = parse_command_paths(arguments);
   for (const std::string_view path : written_paths) paths.erase(path);
   return paths;
 }

@@ -18,9 +18,14 @@ namespace handoff {
 inline constexpr size_t kMaxDirectoryEntryCount = 100'000;
 // The ExternalFileRecord::size_bytes of a directory with more entries. Its state is random, so it counts as changed.
 inline constexpr uint64_t kOversizedDirectory = UINT64_MAX;
-// A cell that names no data has a record with the time 0. Its size_bytes is this if it names a result of the job, whose
-// delivery is no change, and otherwise 0.
+// A path that names no data has a record with the time 0. Its size_bytes is this if it names a result of the job, and
+// otherwise 0.
 inline constexpr uint64_t kUndeliveredResult = UINT64_MAX - 1;
+// The size_bytes of a path in `env` or a command whose stat has timed out. Its state is random too. Another system call
+// on it may block.
+inline constexpr uint64_t kUnresponsivePath = UINT64_MAX - 2;
+// The ExternalFileRecord::modified_at_ns of every empty file that only a command names.
+inline constexpr int64_t kEmptyFileTime = 1;
 
 // Returns the ExternalFileRecord::path of the record whose state is the letter case of the variables that `column`
 // gives to the tasks of `task_template`. It is not absolute.
@@ -37,10 +42,10 @@ std::set<std::string_view> list_command_paths(std::string_view arguments);
 // Does that for every command of `data`.
 std::set<std::string_view> list_command_paths(const GraphData& data);
 
-// Sets `data->external_files` to the spelling of each column, to each absolute path that is a value of a task, to each
-// regular file and directory whose absolute path is a value of its `env`, and to each regular file of
-// list_command_paths. The job's results in `results_directory`, which may be empty, do not count for a directory.
-// Appends only strings that are the paths of those records.
+// Sets `data->external_files` to the spelling of each column, to each absolute path that is a value of a task or of its
+// `env`, and to each path of list_command_paths that is missing or a regular file. Of the last two kinds, one without
+// data that a command writes to gets no record. The job's results in `results_directory`, which may be empty, do not
+// count for a directory. Appends only strings that are the paths of those records.
 void add_external_inputs(const std::string& results_directory, GraphData* data);
 
 // Adds the absolute form of `path` to `data->source_paths`, unless it names nothing, as for a job from a string.

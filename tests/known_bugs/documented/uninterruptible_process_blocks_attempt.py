@@ -35,9 +35,7 @@ def show_bug(cluster):
     threading.Thread(target=ignore_requests, args=[device], daemon=True).start()
     cluster.start_scheduler()
     cluster.start_worker()
-    # The path is relative, because the submit inspects absolute ones and would block too.
-    command = "sleep 600" if IS_CONTROL else f"cd {cluster.directory}; cat fuse/x"
-    job_id = cluster.submit([make_task("task", command, timeout="2s")])
+    job_id = cluster.submit([make_task("task", "sleep 600" if IS_CONTROL else f"cat {directory}/x", timeout="2s")])
     if not holds_within(lambda: cluster.get_status(job_id)["state"] == "failed", 20):
         return f"a task with timeout=2s has not failed after 20 s: {cluster.get_status(job_id)['task_counts']}"
 
