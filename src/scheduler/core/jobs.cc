@@ -127,18 +127,42 @@ void stop_tasks(State& state, Job& job) {
   }
 }
 
-// During the grace period, the holder of any pending result may still report it. A lost result of rerun=never is
-// awaited until expire_missing_objects abandons it.
-bool may_have_collectable_results(const State& state, const Job& job) {
+// Starts the wait for each lost result that descends from an output of rerun=never, which a resume could recompute only
+// by running that task again. Returns whether there is such a result.
+bool await_derived_results(State& state, const Job& job) {
+  if (!job.booking.has_never_task) return false;
+  bool has_waits = false;
+  std::vector<bool> is_derived(job.tasks.size());
+  for (const TaskIndex task : job.plan->task_order) {
+    is_derived[task] = std::ranges::any_of(job.graph->get_inputs(task), [&](ObjectIndex input) {
+      return job.is_never_output(input) || is_derived[job.graph->get_producer(input)];
+    });
+    if (!is_derived[task] || !job.get_row(task).has_committed() || !job.is_current(task)) continue;
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      if (!job.is_pending_result(output) || !job.is_lost(output)) continue;
+      start_missing_wait(state, job, output);
+      has_waits = true;
+    }
+  }
+  return has_waits;
+}
+
+// During the grace period, the holder of any pending result may still report it. A lost result that depends on
+// rerun=never is awaited until expire_missing_objects abandons it.
+bool await_collectable_results(State& state, const Job& job) {
   if (!job.collectable_results.empty()) return true;
   if (job.counts.pending_result_count == 0) return false;
-  const auto is_never_result = [&](Key key) {
-    return get_job_id(key) == job.get_id() && job.is_pending_result(get_index(key)) &&
-           job.is_never_output(get_index(key));
+  const auto is_result = [&](Key key) {
+    return get_job_id(key) == job.get_id() && job.is_pending_result(get_index(key));
+  };
+  const auto is_never_result = [&](Key key) { return is_result(key) && job.is_never_output(get_index(key)); };
+  const auto is_awaited_result = [&](Key key) {
+    return is_result(key) && !job.is_upload(job.graph->get_producer(get_index(key)));
   };
   return state.may_have_unprocessed_loss() || job.silent_replica_count > 0 ||
          std::ranges::any_of(state.worklists.unconfirmed_losses, is_never_result) ||
-         std::ranges::any_of(get_missing_objects(state, job) | std::views::keys, is_never_result);
+         std::ranges::any_of(get_missing_objects(state, job) | std::views::keys, is_awaited_result) ||
+         await_derived_results(state, job);
 }
 
 void limit_retention(State& state) {
@@ -370,7 +394,7 @@ void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids) {
           !job->journaled.errors.empty() || job->counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0;
       has_failed ? fail_job(state, *job) : end_job(state, *job, "finished");
     } else if (!submit_error.empty() || (max_failed_tasks != 0 && job->exhausted_task_count >= max_failed_tasks)) {
-      if (may_have_collectable_results(state, *job)) {
+      if (await_collectable_results(state, *job)) {
         stop_tasks(state, *job);
         state.worklists.changed_jobs.insert(id);
         continue;

@@ -24,6 +24,10 @@ class StoppedJobTest : public SchedulerTest {
     advance_time(kSecond);
     send_attempt_succeeded(kHolderId, {1, 0, 1}, {1});
     send_attempt_finished(kHolderId, {1, 1, 1}, pb::OUTCOME_FAILED);
+    lose_holder_of_stopped_job();
+  }
+
+  void lose_holder_of_stopped_job() {
     advance_time(kSecond);
     ASSERT_EQ(get_status().state(), "collecting");
     ASSERT_EQ(get_status().uncollected_result_count(), 1);
@@ -72,6 +76,48 @@ TEST_F(StoppedJobTest, FailsAndNamesTheResultIfItsHolderStaysAway) {
 TEST_F(StoppedJobTest, DoesNotWaitForResultThatAResumeRecomputes) {
   stop_job_and_lose_holder("consistent");
   EXPECT_EQ(get_status().state(), "failed");
+}
+
+class StoppedDerivedResultTest : public StoppedJobTest {
+ protected:
+  // The result is object 0, and derives from the output of `acquire` through that of `convert`.
+  void stop_job_and_lose_derived_result() {
+    const std::string job_text = R"({"max_failed_tasks":1}
+{"name":"make","command":"true","inputs":["convert/x"],"outputs":["x"],"results":["x"]}
+{"name":"convert","command":"true","inputs":["acquire/x"],"outputs":["x"]}
+{"name":"acquire","command":"true","rerun":"never","outputs":["x"]}
+{"name":"check","command":"false","inputs":["make/x"],"retries":0})";
+    responsive_worker_ids_ = {kHolderId};
+    connect_worker(kHolderId, 2);
+    submit_job(compile_json_lines(job_text).value().graph);
+    for (const TaskIndex task : {2, 1, 0}) {
+      advance_time(kSecond);
+      send_attempt_succeeded(kHolderId, {1, task, 1}, {1});
+    }
+    advance_time(kSecond);
+    send_attempt_finished(kHolderId, {1, 3, 1}, pb::OUTCOME_FAILED);
+    lose_holder_of_stopped_job();
+  }
+};
+
+TEST_F(StoppedDerivedResultTest, KeepsTheResultUntilItsHolderReturns) {
+  stop_job_and_lose_derived_result();
+  expect_result_after_return();
+}
+
+TEST_F(StoppedDerivedResultTest, KeepsTheResultThroughSchedulerRestart) {
+  stop_job_and_lose_derived_result();
+  restart_scheduler();
+  connect_worker(1);
+  advance_time(5 * kSecond);
+  expect_result_after_return();
+}
+
+TEST_F(StoppedDerivedResultTest, FailsAndNamesTheResultIfItsHolderStaysAway) {
+  stop_job_and_lose_derived_result();
+  advance_time(options_.missing_input_timeout_us);
+  EXPECT_EQ(get_status().state(), "failed");
+  EXPECT_THAT(get_status().errors(), testing::Contains(testing::HasSubstr("result make/x has replica_count=0")));
 }
 
 // The file takes over half of the disk. The result is too large for a stall to disregard admission.
