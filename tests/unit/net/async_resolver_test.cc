@@ -3,9 +3,11 @@
 
 #include <gtest/gtest.h>
 #include <netdb.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <optional>
+#include <set>
 #include <thread>
 
 namespace handoff {
@@ -17,6 +19,7 @@ constexpr auto kTimeout = std::chrono::seconds(20);
 
 std::atomic<bool> is_server_silent = false;
 std::atomic<int> silent_lookup_count = 0;
+std::atomic<pid_t> last_lookup_thread_id = 0;
 
 class AsyncResolverTest : public testing::Test {
  protected:
@@ -46,6 +49,19 @@ TEST_F(AsyncResolverTest, SilentLookupDelaysNoOtherAndIsShared) {
   EXPECT_EQ(silent_lookup_count, 1);
 }
 
+// A worker must be able to reconnect after its tasks have reached RLIMIT_NPROC.
+TEST_F(AsyncResolverTest, LaterLookupsNeedNoNewThread) {
+  asio::io_context io_context;
+  std::set<pid_t> thread_ids;
+  for (int index = 0; index < 3; ++index) {
+    resolve_address_async(io_context, {kHealthyHost, 2}, [&](const Endpoints& result) { EXPECT_TRUE(result.ok()); });
+    io_context.restart();
+    ASSERT_EQ(io_context.run(), 1);
+    thread_ids.insert(last_lookup_thread_id);
+  }
+  EXPECT_EQ(thread_ids.size(), 1);
+}
+
 TEST_F(AsyncResolverTest, DestructionDropsTheCallbackOfASilentLookup) {
   const auto resource = std::make_shared<int>();
   {
@@ -64,6 +80,7 @@ extern "C" int __real_getaddrinfo(const char* host, const char* service, const a
 
 extern "C" int __wrap_getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** result) {
   const std::string_view name = host != nullptr ? host : "";
+  if (name == handoff::kHealthyHost) handoff::last_lookup_thread_id = ::gettid();
   if (name != handoff::kSilentHost)
     return __real_getaddrinfo(name == handoff::kHealthyHost ? "127.0.0.1" : host, service, hints, result);
   ++handoff::silent_lookup_count;
