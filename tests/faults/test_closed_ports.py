@@ -35,6 +35,27 @@ def test_collector_gives_up_and_a_later_one_gets_the_result(stopped_cluster, rer
     assert (results / "task/o").read_bytes() == b"y\n" * (5 * MEGABYTE // 2)
 
 
+def test_collector_gives_up_if_only_the_excluded_holder_can_recompute_the_result(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.start_scheduler(SHORT_LEASE)
+    link = cluster.create_data_link("holder")
+    link.is_refusing = True
+    cluster.add_worker("holder", "--resource=gpu=1")
+    task = {"name": "task", "outputs": ["o"], "results": ["o"], "resources": {"gpu": 1}, "command": "echo x > out/o"}
+    job_id = cluster.submit([task])
+    cluster.wait_for_task(job_id, "task", "finished")
+    cluster.add_worker("reachable", wait=False)
+    wait_until(lambda: len(cluster.get_json("workers")) == 2, "the second worker has joined")
+    results = cluster.directory / "results"
+
+    error = cluster.run("collect", job_id, "--results", results, exit_code=1).stderr
+    assert f"downloads from worker holder at {link.address} have failed" in error
+
+    link.is_refusing = False
+    cluster.run("collect", job_id, "--results", results)
+    assert (results / "task/o").read_text() == "x\n"
+
+
 def test_job_whose_upload_cannot_arrive_is_held(stopped_cluster):
     cluster = stopped_cluster
     cluster.start_scheduler(SHORT_LEASE)

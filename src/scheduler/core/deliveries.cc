@@ -1,6 +1,7 @@
 #include "scheduler/core/deliveries.h"
 
 #include "base/units.h"
+#include "scheduler/core/booking.h"
 #include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
@@ -42,11 +43,19 @@ void evict_redundant_copy(State& state, Job& job, ObjectIndex result) {
   }
 }
 
-// Whether no task of the job will run before a result is delivered.
+// Whether the job's first open task waits for a worker that it fits. With an open upload, the exit of the client would
+// stop the job.
+bool waits_for_fitting_worker(const State& state, Job& job) {
+  if (job.counts.open_task_count == 0 || job.counts.open_upload_count > 0) return false;
+  const TaskIndex front = get_front_task(job);
+  return job.tasks[front].is_ready && !fits_any_worker(state, job, front);
+}
+
+// Whether no task of the job will run before a result is delivered or a worker joins.
 bool awaits_only_deliveries(State& state, Job& job) {
   const auto is_idle = [&](WorkerIndex index) { return state.get_worker(index).attempts.empty(); };
   if (job.assigned_cpus > 0) return false;
-  return job.counts.open_task_count == 0 || job.is_stopped ||
+  return job.counts.open_task_count == 0 || job.is_stopped || waits_for_fitting_worker(state, job) ||
          (std::ranges::all_of(state.live_workers, is_idle) && waits_for_space(state, job));
 }
 
@@ -89,8 +98,26 @@ WorkerEntry* evict_second_copies(State& state, Job& job, ObjectIndex result) {
   return nullptr;
 }
 
-// Returns an excluded worker that has an irreplaceable result of the job, or null.
-WorkerEntry* find_excluded_holder(const State& state, const Job& job) {
+// Returns an excluded worker that has computed a lost result whose rerun fits no other worker, or null.
+WorkerEntry* find_excluded_producer(const State& state, Job& job) {
+  const auto is_excluded = [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return worker.is_unreachable() && !has_stuck_cleanup(worker);
+  };
+  if (std::ranges::none_of(state.live_workers, is_excluded) || !waits_for_fitting_worker(state, job)) return nullptr;
+  const auto is_lost_result = [&](ObjectIndex output) { return job.is_pending_result(output) && job.is_lost(output); };
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    const TaskRow& row = job.get_row(task);
+    const WorkerIndex index = row.committed_worker != kNone ? row.committed_worker : row.worker;
+    if (row.has_committed() && index < state.workers.size() && is_excluded(index) &&
+        std::ranges::any_of(job.get_outputs(task), is_lost_result))
+      return &state.get_worker(index);
+  }
+  return nullptr;
+}
+
+// Returns an excluded worker that has a result of the job which no other worker can recompute, or null.
+WorkerEntry* find_excluded_holder(const State& state, Job& job) {
   const auto is_result = [&](Key key) {
     return get_job_id(key) == job.get_id() && job.is_pending_result(get_index(key)) && job.is_lost(get_index(key));
   };
@@ -99,7 +126,7 @@ WorkerEntry* find_excluded_holder(const State& state, const Job& job) {
     if (!has_stuck_cleanup(worker) && std::ranges::any_of(worker.health.unreachable_replicas, is_result))
       return &worker;
   }
-  return nullptr;
+  return find_excluded_producer(state, job);
 }
 
 // Returns a holder of a collectable result with which a client has failed. Returns null if there is none, or if a copy

@@ -245,12 +245,20 @@ void record_push_failure(State& state, WorkerEntry& target) {
 }
 
 bool may_gain_space_for_client(const State& state, uint64_t size_bytes) {
+  // A queued task may start when an attempt of any job ends, and then release the replicas of its own job.
+  const auto may_free_space = [&](const WorkerEntry& worker) {
+    return !worker.attempts.empty() || std::ranges::any_of(state.live_jobs | std::views::values, [&](const Job* job) {
+      const bool may_run = job->assigned_cpus > 0 || (job->counts.open_task_count > 0 && !job->is_stopped);
+      return may_run && worker.index < job->replica_counts.size() && job->replica_counts[worker.index] > 0;
+    });
+  };
   bool has_full_worker = false;
   bool has_attempts = false;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
     has_full_worker |= worker.keeps_replicas() && worker.health.push_failed_until <= state.now &&
-                       worker.get_free_bytes() < size_bytes && size_bytes <= worker.capacity_bytes;
+                       worker.get_free_bytes() < size_bytes && size_bytes <= worker.capacity_bytes &&
+                       may_free_space(worker);
     has_attempts |= !worker.attempts.empty();
   }
   const auto may_return = [&](const std::unique_ptr<WorkerEntry>& worker) {

@@ -1,0 +1,14 @@
+# Tasks that could not help kept a collector from giving up
+
+- **Found by:** A tester (a model). Release 0.4.0 has no timeout at all.
+- **Symptom:** A collector that reached no holder retried without end if (1) a task of its job fitted no worker, (2) only the unreachable
+  holder could rerun the result's producer, or (3) some worker was full while any task ran anywhere.
+- **Cause:** (1) `awaits_only_deliveries` expected every open task to run unless it waited for space. (2) While the holder was excluded,
+  only its irreplaceable results continued the failure streak. (3) `may_gain_space_for_client` paired any full worker with any attempt.
+- **Fix:** (1) The timeout runs while the first open task fits no worker, unless an upload is open, as the client's exit would then stop the
+  job. (2) The excluded worker that computed a lost result then counts as its holder. (3) A full worker counts only if it has an attempt, or
+  replicas of a job with open tasks. Uploads share that test. Giving up changes no state of the job.
+- **Tests:** `CollectorTimeoutTest`, `test_collector_gives_up_if_only_the_excluded_holder_can_recompute_the_result`.
+- **Cost:** Such a `run` exits after 30 leases, although a worker that joins later might have helped. `collect` continues it.
+- **Limit:** While tasks run anywhere, the collector still waits if its job waits for space, or a job with open tasks has replicas on a full
+  worker. The scheduler cannot tell whether those tasks will start and free the space.
