@@ -29,7 +29,7 @@ a background process now fails the task by a container's rules, and `background 
 |---|---|
 | `time` in the wrapper omitted the command's CPU time and memory, because nobody waited for the subreaper | Fixed. The reaper's exit was the shell's signal that the command had ended, so it could not wait. It now writes the exit code to the shell's pipe, and always waits |
 | A wrapper with a pipe that it does not wait for gets a container's 2 s for signals, as in 0.4.0 | [Fixed](bug-reaper-rules-differ.md) |
-| The inserted shell neither forwards nor survives a signal from `timeout` in the wrapper | Open, not attempted: `pipe_wrapper_breaks_signal_handler` |
+| The inserted shell neither forwards nor survives a signal from `timeout` in the wrapper | Open: `pipe_wrapper_breaks_signal_handler`. By reasoning, and not built: a shell that only survives makes `timeout --foreground` ineffective, and one that forwards delivers the signal of a plain `timeout` again, after the handler has started |
 | A `grep` filter without a match counts as a writer once `out/` has changed | [Fixed](bug-reaper-rules-differ.md) |
 
 **Still open.** A list that does not start with `bash` or `sh` gets no inserted shell, for the [same reason](bug-container-hides-writers.md#the-command-was-a-list)

@@ -55,3 +55,7 @@ handled `EAGAIN` fails too. A reopened log has a thread, a copy and the drawback
 | A pipe of 1 MiB | It only moves the size at which a write is rejected. And such pipes count towards `fs.pipe-user-pages-soft`: in an experiment, once an unprivileged user had used that up, each new pipe of that user had 8 kB |
 | Drop the comparison of sizes | It ends the needless failure, and `node ... > /dev/stderr` delivers 64 kB with exit code 0 again |
 | Read a full pipe only once a writer is blocked, and fail if none ever is | By reasoning: a complete log can end with a full pipe, and a blocking writer can follow a rejected one |
+
+**Every retry was compared with the first attempt.** A tester, which is a model, had a job fail whose first attempt also logged that it filled a
+cache. A retry after that failure now starts with files, and so measures the size again. A writer that loses text still fails each time, and runs twice per
+retry. The test is `test_log_pipes.py::test_retry_measures_the_size_of_the_log_again`. Without a retry, the task still fails.

@@ -15,9 +15,20 @@ Bash 5.2 executes the last program of `>(...)` in place. A subshell that ends wi
 **Cost.** Under such a wrapper, as without one, a process that has an output open and needs over 250 ms to handle the command's `kill $!` fails
 the task. `wait $! || true` avoids that. Keeping 2 s for a process that handles the signal would not fix the first case: `timeout` handles it.
 
-**Still open.** A pipeline in a subshell shows only that subshell's code, and its `grep` ends before the later stages. So
-`grep | sed` without a match can look exactly like `tool | sed` whose `tool` has failed. Without a wrapper both fail the task
-(`grep_pipeline_fails_task`), and in a container both pass in the first second (`failed_pipeline_passes_for_grep`). By reasoning, each
-rule that closes one opens the other: accepting pipelines outside saves truncated outputs, and refusing them inside fails `>(tee log | grep ...)` at random.
-Without a wrapper, `seq 3 2> >(grep ERR | sed ... >&2) > out/x` failed 6 of 12 tasks at a load average of 50, and `tee log | grep` 1 of 12.
-In a container with an exported `lastpipe`, the last stage passes for a single program, so the first of these failed 4 of 12 there too.
+## Pipelines
+
+A pipeline in a subshell shows only that subshell's code, and its `grep` ends before the later stages. So `grep | tool` without a match looks like
+one whose `tool` has failed. A tester, which is a model, had an incomplete directory saved in a container, where one sample of a `grep` excused
+code 1 at any later time. Without a wrapper every other program counted, and `2> >(grep ERR | sed ... >&2)` failed 6 of 12 tasks at a load average of 50.
+
+| Option | Outcome |
+|---|---|
+| In a container, count only programs outside a pipeline | The first version. It missed the tester's case |
+| Excuse code 1 only while the `grep` was alive recently | By reasoning: a `grep` that is blocked on its reader lives until that fails |
+| **Every other program counts, except `sed`, and in a container `tee`** | Chosen. `sed` exits with 1 only for a bad script, at its start. `tee` does so if it cannot open a file, but containers have always accepted `tee log \| grep` |
+
+**Cost.** In a container, `>(grep ... | awk ...)` without a match can now fail its task, as it does outside.
+
+**Still open.** That failure, also of `tee log | grep` without a wrapper, in 1 to 7 of 12 short tasks (`grep_pipeline_fails_task`): accepting it would save truncated outputs. And
+a subshell whose programs no sample has seen passes for one whose `grep` has just ended (`failed_subshell_passes_for_grep`). Refusing that would fail
+`2> >(grep ... | sed ...)` at random, and every `2> >(grep ...)` in a Bash that does not execute it in place.

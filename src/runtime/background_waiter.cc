@@ -158,6 +158,8 @@ BackgroundWaiter::Exemption BackgroundWaiter::choose_exemption(pid_t orphan,
   // For grep, code 1 means that no line has matched. Its subshell may be just before its start or after its exit.
   ProcessSet programs = list_process_trees({orphan});
   std::erase_if(programs, is_fork_without_exec);
+  // A sed that has parsed its script reports errors with other codes.
+  std::erase_if(programs, [&](pid_t process) { return reads_pipe && read_program_name(process) == "sed"; });
   const size_t grep_count = std::erase_if(programs, [](pid_t process) {
     const std::string name = read_program_name(process);
     return name.empty() || is_grep(name);

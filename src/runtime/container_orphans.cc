@@ -55,8 +55,8 @@ bool is_harmless(const OrphanRecord& record, const pb::TaskSpec& spec, int64_t l
   if (record.feeds_unread_pipe && !may_be_writer) return true;
   if (exit.signal_number != 0) return is_intended_signal(record, exit.signal_number);
   if (record.was_exiting) return true;
-  const bool may_have_missed_grep = !record.runs_other_program && record.delay_ms < kMinStartedFilterMs;
-  const bool may_be_grep = names_grep(spec) && (record.runs_grep || may_have_missed_grep);
+  const bool may_be_grep =
+      names_grep(spec) && !record.runs_other_program && (record.runs_grep || record.delay_ms < kMinStartedFilterMs);
   return exit.exit_code == 1 && (record.is_grep || (!may_be_writer && may_be_grep));
 }
 

@@ -51,3 +51,18 @@ def test_complete_log_fails_no_task(start_cluster, results):
     cluster.run("run", cluster.write_job(tasks), "--results", results)
     assert (results / "mixed" / "stderr.log").read_text() == 3000 * "a" + 2_000_000 * "b"
     assert (results / "blocking" / "stderr.log").read_text() == 2_000_000 * "b"
+
+
+def test_retry_measures_the_size_of_the_log_again(start_cluster, tmp_path, results):
+    cache = tmp_path / "cache"
+    copier = "dd if=/dev/zero bs=$size count=1 status=none > /dev/stderr"
+    lossy_script = "import os; os.set_blocking(1, False); os.write(1, bytes(20_000_000)); os.set_blocking(1, True)"
+    commands = {
+        "cached": f"[ -e {cache} ] && size=1M || size=2M; touch {cache}; {copier}",
+        "lossy": f"{sys.executable} -c '{lossy_script}' > /dev/stderr",
+    }
+    cluster = start_cluster(worker_count=1)
+    tasks = make_tasks(commands, keep_logs=True, outputs=[], results=[], retries=1)
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert (results / "cached" / "stderr.log").stat().st_size == 1 << 20
+    assert "a kept log may be incomplete" in get_exit(cluster, "lossy")["message"]

@@ -47,6 +47,28 @@ def test_process_that_ends_as_grep_without_a_match_fails_no_task(start_cluster, 
     assert read_tree(results) == {f"{task['name']}/x": "a\n" for task in tasks}
 
 
+def test_pipeline_after_grep_is_harmless_only_with_sed(start_cluster, tmp_path, results):
+    (tmp_path / "report.sh").write_text("cat > /dev/null; exit 1\n")
+
+    def make_command(pattern, program_name, arguments):
+        # The command ends once both stages have started, and they end after the next second.
+        list_stages = "for id in $(< /proc/$!/task/$!/children); do cat /proc/$id/comm; done"
+        wait_for_stages = f"until [[ $({list_stages}) == grep?{program_name} ]]; do sleep 0.02; done"
+        log_filter = f"grep {pattern} | {program_name} {arguments} >&2"
+        return f"echo a > out/x; exec 3> >({log_filter}); echo b >&3; {wait_for_stages}; ({AFTER_EXIT}) &"
+
+    commands = {
+        "sed": make_command("ERROR", "sed", "s/^/tool:/"),
+        "report": make_command("b", "sh", tmp_path / "report.sh"),
+    }
+    tasks = make_tasks(commands) + make_wrapped_tasks(
+        commands, {"exit-pipe": EXIT_PIPE_WRAPPER, "container": CONTAINER}
+    )
+    cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
+    assert read_tree(results) == {f"sed{suffix}/x": "a\n" for suffix in ("", "-exit-pipe", "-container")}
+    assert "exited with code 1" in get_exit(cluster, "report-container")["message"]
+
+
 def test_other_errors_around_grep_fail_the_task(start_cluster, results):
     commands = {
         "skipped-rest": f"echo b > >({AFTER_EXIT}; grep ERROR > out/x; echo a >> out/x)",

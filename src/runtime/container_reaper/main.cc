@@ -166,9 +166,7 @@ bool visit_children(long process, const Function& function) {
   return true;
 }
 
-bool is_grep(long process) {
-  Text name;
-  load_file(append_process_directory(name, process).append_text("/comm"));
+bool is_grep(const Text& name) {
   return name.has_prefix("grep\n") || name.has_prefix("egrep\n") || name.has_prefix("fgrep\n");
 }
 
@@ -184,30 +182,22 @@ bool has_executed_program(long process) {
   return *next != '\0' && (parse_number(next) & kForkWithoutExecFlag) == 0;
 }
 
-// Whether `process` may be a stage of a pipeline that `orphan` has started.
-bool may_be_in_pipeline(long process, long orphan) {
-  const auto may_be_new_pipe = [&](int descriptor) {
-    const long inode = read_pipe_inode(process, descriptor);
-    return inode != 0 && (inode < 0 || inode != read_pipe_inode(orphan, descriptor));
-  };
-  return process != orphan && (may_be_new_pipe(0) || may_be_new_pipe(1));
-}
-
-void inspect_tree(long process, long orphan, const Text& output_directory, int depth, OrphanRecord& record) {
+void inspect_tree(long process, const Text& output_directory, bool reads_pipe, int depth, OrphanRecord& record) {
   // The name is read last, because a subshell may execute grep meanwhile.
-  const bool is_single_program = has_executed_program(process) && !may_be_in_pipeline(process, orphan);
-  if (is_grep(process)) {
-    record.runs_grep |= read_pipe_inode(orphan, 0) > 0;
-  } else {
-    record.runs_other_program |= is_single_program;
-  }
+  const bool is_program = has_executed_program(process);
+  Text name;
+  load_file(append_process_directory(name, process).append_text("/comm"));
+  if (depth == 0) record.is_grep = is_grep(name);
+  record.runs_grep |= reads_pipe && is_grep(name);
+  const bool is_log_filter = is_grep(name) || (depth > 0 && (name.has_prefix("sed\n") || name.has_prefix("tee\n")));
+  record.runs_other_program |= is_program && name.size > 0 && !is_log_filter;
   for (int descriptor = 1; descriptor <= kLastInspectedDescriptor; ++descriptor) {
     Text target;
     if (descriptor != 2) read_descriptor_target(process, descriptor, target);
     record.writes_output |= target.has_prefix(output_directory.bytes);
   }
   if (depth < kMaxTreeDepth) {
-    visit_children(process, [&](long child) { inspect_tree(child, orphan, output_directory, depth + 1, record); });
+    visit_children(process, [&](long child) { inspect_tree(child, output_directory, reads_pipe, depth + 1, record); });
   }
 }
 
@@ -245,9 +235,7 @@ class OrphanTable {
     visit_children(self_, [&](long child) {
       // At the command's exit, a `>(...)` may not have had its pipe as stdin yet.
       const long stdin_pipe = read_pipe_inode(child, 0);
-      OrphanRecord& record = find_child(child).record;
-      record.is_grep = is_grep(child);
-      inspect_tree(child, child, directory, 0, record);
+      inspect_tree(child, directory, stdin_pipe > 0, 0, find_child(child).record);
       for (Entry& entry : entries_) entry.record.feeds_unread_pipe &= entry.stdout_pipe != stdin_pipe;
     });
   }

@@ -87,6 +87,11 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
     ++entry.worker_error_count;
     suspend_worker(state, worker, describe_exit(report.exit()));
   } else {
+    // The sizes that a log is compared with may be outdated, so the retry measures them again with files.
+    if (outcome == pb::OUTCOME_MISSING_OUTPUT && job.earlier_log_bytes.erase(task) > 0) {
+      entry.needs_log_pipes = false;
+      entry.file_log_mask = 0;
+    }
     ++worker.health.consecutive_failure_count;
     entry.failed_worker = worker.index;
     return true;

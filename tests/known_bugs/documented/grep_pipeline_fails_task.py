@@ -1,6 +1,6 @@
-"""`2> >(grep ... | sed ...)` without a match fails a task if `sed` still runs at the command's exit.
+"""`2> >(grep ... | awk ...)` without a match fails a task if `awk` still runs at the command's exit.
 
-A sleep delays that stage, as a loaded machine does. With --control, the filter has `|| true`.
+With --control, the filter has `|| true`.
 """
 
 from scenario import IS_CONTROL, make_task, run_job, run_scenario
@@ -9,8 +9,8 @@ from scenario import IS_CONTROL, make_task, run_job, run_scenario
 def show_bug(cluster):
     cluster.start_scheduler()
     cluster.start_worker()
-    log_filter = f"grep ERROR | {{ sed s/^/tool:/ >&2; sleep 1; }}{' || true' if IS_CONTROL else ''}"
-    command = f"exec 2> >({log_filter}); echo a > out/x; sleep 0.5"
+    log_filter = f"grep ERROR | awk 1 >&2{' || true' if IS_CONTROL else ''}"
+    command = f"exec 2> >({log_filter}); echo a > out/x; sleep 0.5; sleep 1 &"
     if run_job(cluster, [make_task("t", command)], exit_code=None) != {"t/x": "a\n"}:
         return "the task failed, although its output is complete"
 

@@ -1,6 +1,6 @@
-"""With keep_logs, a complete reopened log fails its task if it fills the pipe and is shorter in the second attempt.
+"""With keep_logs, a complete reopened log uses a retry if it fills the pipe and is shorter in the second attempt.
 
-With --control, it has the same size in both.
+The task has no retries. With --control, it has the same size in both.
 """
 
 from scenario import IS_CONTROL, make_task, run_job, run_scenario
