@@ -28,3 +28,10 @@ job that needs it by ten minutes. The test is `SmallPeerTest.JobKeepsBothCopiesO
 - During the wait, a stall ignored a `disk` hint that exceeds every live disk. So a `rerun = "never"` task could start on a worker that is
   too small, and its command ran twice. It now waits (`NeverTaskDoesNotStartBelowItsHintWhileTheLargestDiskIsLost`), for up to ten minutes
   also if its hint is too high.
+
+**Open:** Two cases have a script in `tests/known_bugs`. Both fail the job with a clear message. No fix was tried.
+
+| Script | Cause | What a fix needs |
+|---|---|---|
+| `scheduler_restart_ends_wait_for_disk` | `lost_disk_timeouts_us` is only in memory | The time of each loss in the journal. Without it, every restart would wait ten minutes for workers that were lost long ago |
+| `crash_of_equal_disk_fails_job` | The wait compares only the largest disks, and the job needs their sum | A wait in `resolve_shortage` for the sum. It would delay the failure of every oversized job after any crash |

@@ -9,3 +9,4 @@
 - **Test:** `test_page_does_not_send_the_token_to_another_program` in `tests/integration/test_dashboard_security.py`.
 - **Cost:** a second request for each refresh.
 - **Limit:** a user who takes the port and also reaches the right member can relay the challenge. Only TLS prevents that.
+  `relay_reads_dashboard_token` in `tests/known_bugs` shows it with a browser.

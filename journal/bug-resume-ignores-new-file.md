@@ -43,3 +43,5 @@ names is now protected from an overwrite like one that a cell names.
 | `resume_ignores_file_missing_during_job` | The file has the same size and modification time at both submits, and the client sees nothing in between. Its ctime would show a rename, but not the outage of a mount, and would make a moved data set outdate every result |
 | `resume_ignores_result_that_script_reads` | The job file is the same as one whose script ignores a destination column. Asking there would refuse the first resume of each such job, which a tester has reported as a bug |
 | `named_results_directory_needs_choice` | The tasks may read any file of a directory that they get, so the refusal is the safe answer |
+| `attach_ignores_env_file_that_appears` | The client cannot tell a file that a script reads from a log or cache that the running job has just created. Asking refused existing tests of such jobs |
+| `resume_ignores_redirected_file_that_appears` | Likewise for a path that some command redirects to, which is nearly always written by the job |

@@ -11,4 +11,5 @@
 - **Cost:** Up to four forks and a second `stat` per path. A mount that needs over 10 s for one call causes a choice in the next resume, or
   a rerun after `--rerun-env`. So do healthy paths that were queued behind a blocked one.
 - **What remains:** As in 0.4.0, a path in a cell is awaited. So is one in `env` or a command if an unrecorded file lies at a result
-  path, because it may be that file, and a mount that hangs only after its first answer.
+  path, because it may be that file, and a mount that hangs only after its first answer. `submit_waits_for_hung_mount_in_cell` in
+  `tests/known_bugs` shows the first case.

@@ -23,4 +23,4 @@ under 0.4.0 without a collector runs again.
 has that of every healthy job whose check succeeded before its first result, and 0.4.0 recorded neither a job's end nor the attempt of
 an intermediate. The only test is to run the check again, which needs the intermediate that is gone. That was the earlier rule: with a
 random ancestor it fails, and then replaces right results. A check that reads a result directly is not affected, because the rollback
-reopens it. `upgrade_keeps_check_of_replaced_bytes` in `tests/known_bugs` shows it with release 0.4.0.
+reopens it. `upgrade_keeps_check_of_replaced_bytes` in `tests/known_bugs` shows it on a stored results directory of release 0.4.0.

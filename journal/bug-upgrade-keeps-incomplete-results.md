@@ -12,6 +12,7 @@ recorded. Two runs of 0.3.0 with one job file, whose `split` wrote a third chunk
 only in their random ids. So any rule either keeps the wrong result or replaces the right one. Outdating every result of 0.3.0 below an output pattern or a gathered relative path would recompute right
 campaigns and replace results of `rerun = "never"`. The changelog says which results to delete.
 
-**Test.** `tests/known_bugs/documented/upgrade_keeps_result_with_dropped_chunk.py`, as an expected failure.
+**Test.** `tests/known_bugs/documented/upgrade_keeps_result_with_dropped_chunk.py`, as an expected failure. It resumes a stored
+results directory of 0.3.0.
 
 **Cost.** The bug remains.

@@ -60,8 +60,6 @@ def read_field(script, name):
 
 def list_missing_prerequisites(script):
     def is_present(name):
-        if name.startswith("$"):
-            return name[1:] in os.environ
         return Path(name).exists() if name.startswith("/") else shutil.which(name)
 
     return [name for name in read_field(script, "Requires") if not is_present(name)]
