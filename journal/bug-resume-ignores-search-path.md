@@ -17,7 +17,11 @@ started its program before the switch. Giving tasks the resolved paths instead w
 within those 250 ms still sees the earlier target; closing that gap would make each resume wait for every worker.
 
 That check at first reported every difference, so a tester, which is a model, outdated a whole job by removing an unused directory for 1 s.
-Now only a directory whose real path replaces another one causes a report. One that appears or disappears counts from the worker's next start.
+The next rule reported only a replaced real path. Another tester (a model) showed that it recorded the result of a fallback program for the
+complete `PATH`, and missed a directory that appeared or was deleted. Now such a directory counts if it has had a name that a later one
+has had too, or in `LD_LIBRARY_PATH` any entry, because the loader has directories of its own. Without a fallback, a task fails instead of
+running another program, unless it tests for the program itself. That costs a listing of each directory after its changes, and one question in the
+resume of a job that ran during the outage of such a directory.
 
 **Cost.** A resume from a shell with another `PATH` exits with code 2 once, until `--ignore-env PATH` or `--rerun-env PATH`.
 

@@ -2,33 +2,94 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+#include <chrono>
 #include <cstdlib>
 #include <filesystem>
-#include <map>
+#include <set>
+#include <span>
 #include <utility>
+#include <vector>
 
+#include "base/file.h"
 #include "base/sleep.h"
 #include "protocol/environment.h"
 
 namespace handoff::worker {
 namespace {
 
-// Updates the last real path of each directory of the search paths, and returns whether one has replaced another. A
-// directory that is missing keeps its entry, so that an outage of a file system is no change.
-bool update_real_paths(std::map<std::string, std::string>& real_paths) {
-  bool has_changed = false;
+namespace fs = std::filesystem;
+
+struct SearchDirectory {
+  std::string_view variable;
+  std::string path;
+  // The next three keep their values while the directory is missing.
+  std::string real_path;
+  fs::file_time_type listed_time;  // The modification time at the last listing.
+  std::set<std::string> names;     // Of every entry that it has had, because `rm -r` deletes those first.
+  bool exists = false;
+  bool existed_at_start = false;
+  bool existed_at_report = false;
+};
+
+// Returns whether another real path has replaced that of `directory`.
+bool update_directory(SearchDirectory& directory) {
+  std::error_code error;
+  const std::string real_path = fs::canonical(directory.path, error);
+  directory.exists = !error;
+  if (error) return false;
+  const std::string previous = std::exchange(directory.real_path, real_path);
+  // A file that is created in the clock tick of a listing does not change the time again.
+  const fs::file_time_type time = fs::last_write_time(real_path, error);
+  const bool is_recent = !error && std::chrono::abs(fs::file_time_type::clock::now() - time) < std::chrono::seconds(2);
+  if (std::exchange(directory.listed_time, time) != time || is_recent || previous != real_path) {
+    for (std::string& name : list_directory(real_path).value_or(std::vector<std::string>()))
+      directory.names.insert(std::move(name));
+  }
+  return !previous.empty() && previous != real_path;
+}
+
+// Whether a task may get another program or library without the first of `directories`, instead of failing.
+bool has_fallback(std::span<const SearchDirectory> directories) {
+  const SearchDirectory& first = directories.front();
+  // The loader also searches directories that no variable lists.
+  if (first.variable != "PATH") return !first.names.empty();
+  return std::ranges::any_of(directories, [&](const SearchDirectory& later) {
+    return later.variable == first.variable && later.real_path != first.real_path &&
+           std::ranges::any_of(first.names, [&](const std::string& name) { return later.names.contains(name); });
+  });
+}
+
+std::vector<SearchDirectory> list_search_directories() {
+  std::vector<SearchDirectory> directories;
   for (const char* name : {"PATH", "LD_LIBRARY_PATH"}) {
     const char* const value = std::getenv(name);
-    for (const absl::string_view directory : absl::StrSplit(value != nullptr ? value : "", ':')) {
-      if (directory.empty() || directory[0] != '/') continue;
-      std::error_code error;
-      const std::string real_path = std::filesystem::canonical(std::string(directory), error);
-      if (error) continue;
-      const std::string previous = std::exchange(real_paths[std::string(directory)], real_path);
-      has_changed |= !previous.empty() && previous != real_path;
+    for (const absl::string_view path : absl::StrSplit(value != nullptr ? value : "", ':')) {
+      if (path.empty() || path[0] != '/') continue;
+      SearchDirectory& directory = directories.emplace_back();
+      directory.variable = name;
+      directory.path = std::string(path);
+      update_directory(directory);
+      directory.existed_at_start = directory.existed_at_report = directory.exists;
     }
   }
-  return has_changed;
+  return directories;
+}
+
+// Returns whether the change of `directories` needs a report. The outage of one without a fallback does not.
+bool update_directories(std::vector<SearchDirectory>& directories) {
+  bool has_changed = false;
+  for (SearchDirectory& directory : directories) has_changed |= update_directory(directory);
+  for (size_t index = 0; index < directories.size(); ++index) {
+    const SearchDirectory& directory = directories[index];
+    // The report of another directory may have included the outage of this one.
+    has_changed |=
+        directory.exists != directory.existed_at_report &&
+        (directory.exists == directory.existed_at_start || has_fallback(std::span(directories).subspan(index)));
+  }
+  if (!has_changed) return false;
+  for (SearchDirectory& directory : directories) directory.existed_at_report = directory.exists;
+  return true;
 }
 
 }  // namespace
@@ -36,10 +97,9 @@ bool update_real_paths(std::map<std::string, std::string>& real_paths) {
 std::jthread start_environment_monitor(EventLoop& loop, std::string environment) {
   return std::jthread([&loop, environment = std::move(environment)](const std::stop_token& stop_token) mutable {
     constexpr TimeUs kIntervalUs = 250 * kMillisecond;
-    std::map<std::string, std::string> real_paths;
-    update_real_paths(real_paths);
+    std::vector<SearchDirectory> directories = list_search_directories();
     // The first comparison covers the time since `environment` was hashed.
-    for (bool has_changed = true;; has_changed = update_real_paths(real_paths)) {
+    for (bool has_changed = true;; has_changed = update_directories(directories)) {
       const std::string present = has_changed ? EnvironmentDigests::hash_own_environment().format_text() : environment;
       if (std::exchange(environment, present) != present) loop.post_event(EnvironmentChanged{present});
       if (!sleep_unless_stopped(stop_token, kIntervalUs)) return;

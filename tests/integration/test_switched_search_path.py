@@ -1,6 +1,7 @@
-"""A symbolic link in the PATH of a running worker changes its target."""
+"""A directory in the PATH of a running worker changes its target, appears or disappears."""
 
 import os
+import shutil
 
 import pytest
 from harness import make_wait_command, read_tree, wait_until
@@ -52,3 +53,39 @@ def test_missing_directory_outdates_no_result(start_cluster, tmp_path, results):
     job = cluster.write_job(make_tasks({"t": f"bash -e {tmp_path}/t.sh"}))
     cluster.run("run", job, "--results", results)
     cluster.run("run", job, "--results", results, "--resume")
+
+
+def install_program(directory, name="genotyper"):
+    directory.mkdir()
+    (directory / name).write_text(f"#!/bin/sh\necho {directory.name}\n")
+    (directory / name).chmod(0o755)
+
+
+def test_outage_of_a_directory_without_a_fallback_outdates_no_result(start_cluster, tmp_path, results):
+    install_program(tmp_path / "unused")
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["env", f"PATH={tmp_path}/unused:{tmp_path}/unused:{os.environ['PATH']}"]
+    cluster.start_worker()
+    command = f"touch out/x; cd {tmp_path}; sleep 1; mv unused moved; sleep 1; mv moved unused"
+    job = cluster.write_job(make_tasks({"t": command}))
+    cluster.run("run", job, "--results", results)
+    cluster.run("run", job, "--results", results, "--resume")
+
+
+def test_resume_notices_a_directory_that_has_a_fallback(start_cluster, tmp_path, results):
+    def has_result(expected):
+        cluster.run("run", job, "--results", results, "--resume", "--rerun-env", "PATH")
+        return read_tree(results) == {"call/x": expected}
+
+    install_program(tmp_path / "system")
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["env", f"PATH={tmp_path}/conda:{tmp_path}/system:{os.environ['PATH']}"]
+    cluster.start_worker()
+    job = cluster.write_job(make_tasks({"call": "genotyper > out/x"}))
+    assert has_result("system\n")
+    for _ in range(2):
+        install_program(tmp_path / "staging")
+        (tmp_path / "staging").rename(tmp_path / "conda")
+        wait_until(lambda: has_result("staging\n"))
+        shutil.rmtree(tmp_path / "conda")
+        wait_until(lambda: has_result("system\n"))
