@@ -11,3 +11,7 @@ redirection. `--rerun-env` and `--ignore-env` accept `=` in a path, and `%2C` fo
 **Test.** `CommandPathsTest` and `test_changed_file_with_delimiters_in_its_path_needs_a_choice`.
 
 **Cost.** One more `stat` per delimiter in a path.
+
+**Backslashes and `/dev/shm`.** Another tester (a model) showed that a path before an escaped quote or a line continuation was dropped as
+computed, and one in `/dev/shm` as a device. Both get records now, so a scratch file that stays in `/dev/shm` needs a choice like one in `/tmp`.
+`command_paths_test.cc` has the cases.

@@ -8,4 +8,4 @@
 
 **Test.** `test_file_of_the_user_that_the_command_reads_is_not_overwritten`.
 
-**Cost.** One more `stat` per path, and per unrecorded result if a command names a file. A recorded result that a command names is replaced like any other result.
+**Cost.** One more `stat` per path, and per unrecorded result if a command names a file. For recorded results, see `bug-resume-overwrites-named-result.md`.

@@ -12,7 +12,6 @@ submit has named the path. A cell that has named the result from the start does 
 
 **Cost.** Such results are read once more. Release 0.4.0 did not record a cell that named a future result, so the first resume after it is
 refused if that task has changed too, until the result is deleted.
-The same holds for a path in `env` after `submit` and `collect`.
 
 **Second attempt.** Another tester, also a model, found these faults in that fix.
 
@@ -22,3 +21,19 @@ The same holds for a path in `env` after `submit` and `collect`.
 | So did a named directory whose only files are at result paths without a record | Such a file is protected, unless the directory is or contains the results directory |
 | `--only` of another array recorded the cell, which then was no longer new | That resume is refused too |
 | A path in `env` that named a future result had no record, so it counted as new | It gets one |
+
+**Third attempt.** A third tester (a model) found these. `tests/integration/test_resume_command_results.py` covers them.
+
+| Fault | Fix |
+|---|---|
+| A result that a command names had no record. It was overwritten, and its replacement did not outdate its reader | It gets a record like a cell's path |
+| A modified result was overwritten if `env` or the command named only its directory | It is protected in every named directory that is or lies in the results directory, also in the literal part of `/results/$sample/x` |
+| Another job's record made the path look like a destination | If the producer itself names the path, its first record must precede the result |
+| After `submit` and `collect`, a destination in `env` had no record, so every edit was refused | Absent paths of `env` get records |
+
+An intact result is not protected by its directory, because a directory in `env` is mostly a destination, and each edit would be refused.
+A job that names a directory of results now reads those that it replaces, and a damaged one there must be deleted before the resume.
+
+**Open.** `upgrade_refuses_edit_of_named_result`. Release 0.4.0 recorded no destination, and a fingerprint does not tell which part of a
+task has changed. So the manifest is the same whether the cell was there from the start or now gives the task its only input. Letting
+`--ignore-env` lift the refusal was rejected by reasoning: that option is remembered and stays in scripts, so it would permit the loss later.

@@ -99,7 +99,9 @@ void parse_external_line(const Fields& fields, Manifest* manifest) {
       (fields.size() == 5 || (fields.size() == 6 && absl::SimpleHexAtoi(fields[4], &state.content_digest))) &&
       absl::SimpleAtoi(fields[1], &state.size_bytes) && absl::SimpleAtoi(fields[2], &state.modified_at_ns) &&
       absl::CUnescape(fields[3], &path)) {
+    state.first_result_index = manifest->result_line_count;
     ExternalFileState& previous = manifest->external_files.try_emplace(path, state).first->second;
+    state.first_result_index = previous.first_result_index;
     state.revision = previous.matches(state) ? previous.revision : ++manifest->external_revision;
     state.is_first_delivery =
         previous.matches(state) ? previous.is_first_delivery : previous.size_bytes == kUndeliveredResult;

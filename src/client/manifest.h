@@ -83,8 +83,9 @@ struct ExternalFileState {
   uint64_t size_bytes = 0;
   int64_t modified_at_ns = 0;
   uint32_t content_digest = 0;
-  uint64_t revision = 0;           // Manifest::external_revision after its last change. 0: it has never changed.
-  bool is_first_delivery = false;  // That change was from the size kUndeliveredResult.
+  uint64_t revision = 0;            // Manifest::external_revision after its last change. 0: it has never changed.
+  bool is_first_delivery = false;   // That change was from the size kUndeliveredResult.
+  uint64_t first_result_index = 0;  // The ResultRecord::index of the next result after the path's first record.
 
   static ExternalFileState from_proto(const pb::ExternalFile& file) {
     return {file.size_bytes(), file.modified_at_ns(), file.content_digest()};

@@ -38,6 +38,86 @@ absl::Status check_named_directories(const JobGraph& graph, const std::vector<bo
   return absl::OkStatus();
 }
 
+// Returns the directories of `files` and of commands that are or lie in `results_directory`, by their locations.
+std::map<std::string, std::string, std::less<>> find_named_directories(const JobGraph& graph,
+                                                                       const std::vector<pb::ExternalFile>& files,
+                                                                       const fs::path& results_directory) {
+  std::map<std::string, std::string, std::less<>> paths_by_location;
+  std::error_code error;
+  const std::string prefix = fs::canonical(results_directory, error) / "";
+  if (error) return paths_by_location;
+  const auto add_directory = [&](std::string_view path) {
+    if (!fs::is_directory(path, error)) return;
+    const fs::path location = fs::canonical(path, error);
+    if ((location / "").native().starts_with(prefix)) paths_by_location.emplace(location, path);
+  };
+  for (const pb::ExternalFile& file : files) add_directory(file.path());
+  // A path with a record is in `files`, unless it is missing or its file system does not respond.
+  std::set<std::string_view> paths = list_command_paths(graph.get_data());
+  for (const ExternalFileRecord& file : graph.get_data().external_files)
+    paths.erase(graph.get_data().get_string(file.path));
+  for (const std::string_view path : paths) add_directory(path);
+  // These have not been probed, so only those with a name of `results_directory` may be accessed.
+  const std::string given_prefix = (fs::absolute(results_directory, error) / "").lexically_normal();
+  for (const std::string_view path : list_command_directories(graph.get_data())) {
+    const std::string text = (fs::path(path) / "").lexically_normal();
+    if (text.starts_with(prefix) || text.starts_with(given_prefix)) add_directory(path);
+  }
+  return paths_by_location;
+}
+
+// Fails if a task that is not skipped would replace a modified result that is, contains or lies in a named directory.
+absl::Status check_modified_results(const JobGraph& graph, const std::vector<bool>& is_skipped,
+                                    const std::vector<pb::ExternalFile>& files, const Manifest& manifest,
+                                    const fs::path& results_directory) {
+  const auto sources = find_named_directories(graph, files, results_directory);
+  std::error_code error;
+  const fs::path root = fs::canonical(results_directory, error);
+  std::vector<std::string> paths;
+  std::vector<std::pair<ObjectContent, std::string_view>> contents_and_sources;
+  for (ObjectIndex object = 0; object < graph.get_object_count() && !sources.empty(); ++object) {
+    if (!graph.is_result(object) || is_skipped[graph.get_producer(object)]) continue;
+    const auto record = manifest.results.find(graph.get_object_name(object));
+    if (record == manifest.results.end()) continue;
+    const std::string target = root / record->first;
+    auto source = sources.lower_bound(target + "/");
+    if (source != sources.end() && !source->first.starts_with(target + "/")) source = sources.end();
+    for (std::string_view path = target; source == sources.end();) {
+      source = sources.find(path);
+      if (!remove_last_component(path)) break;
+    }
+    if (source == sources.end() || !has_entry(target)) continue;
+    paths.push_back(target);
+    contents_and_sources.emplace_back(record->second.content, source->second);
+  }
+  const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(paths);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const auto& [recorded_content, source] = contents_and_sources[index];
+    if (!contents[index].ok() || *contents[index] != recorded_content)
+      return describe_overwritten_source(paths[index], source);
+  }
+  return absl::OkStatus();
+}
+
+// Whether `task` has `path` in a cell, in `env` or in its command.
+bool has_named_path(const JobGraph& graph, TaskIndex task, std::string_view path) {
+  bool is_named = list_command_paths(graph.get_argument_list(task)).contains(path);
+  const auto compare_value = [&](std::string_view, std::string_view value) { is_named |= value == path; };
+  graph.for_each_column(task, compare_value);
+  for_each_environment_path(graph.get_environment_list(task), compare_value);
+  return is_named;
+}
+
+// Whether `path` has become an input since `producer` made the result of `record`. Another job's use of a result says
+// nothing about its producer.
+bool is_new_input(const JobGraph& graph, TaskIndex producer, const std::string& path, const ResultRecord& record,
+                  const Manifest& manifest) {
+  if (record.fingerprint == graph.get_fingerprint(producer)) return false;
+  const auto file = manifest.external_files.find(path);
+  return file == manifest.external_files.end() ||
+         (file->second.first_result_index > record.index && has_named_path(graph, producer, path));
+}
+
 // Returns for each of `paths` the index of the one of `result_paths` that it is or lies in. Neither need exist.
 absl::StatusOr<std::vector<std::optional<size_t>>> find_containing_results(const fs::path& results_directory,
                                                                            const std::vector<std::string>& result_paths,
@@ -67,6 +147,7 @@ absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>&
     return !file.path().starts_with('/') || file.size_bytes() == kUnresponsivePath || !has_entry(file.path());
   });
   HANDOFF_RETURN_IF_ERROR(check_named_directories(graph, is_skipped, files, manifest, results_directory));
+  HANDOFF_RETURN_IF_ERROR(check_modified_results(graph, is_skipped, files, manifest, results_directory));
   std::vector<std::string> names;
   std::vector<TaskIndex> producers;
   for (ObjectIndex object = 0; object < graph.get_object_count() && !files.empty(); ++object) {
@@ -93,8 +174,7 @@ absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>&
     const auto entry = indexes.find(path);
     if (entry == indexes.end()) continue;
     const ResultRecord& record = manifest.results.at(names[entry->second]);
-    bool is_input = !manifest.external_files.contains(file.path()) &&
-                    record.fingerprint != graph.get_fingerprint(producers[entry->second]);
+    bool is_input = is_new_input(graph, producers[entry->second], file.path(), record, manifest);
     if (!is_input && !is_skipped[producers[entry->second]] && intact_indexes.insert(entry->second).second) {
       const absl::StatusOr<ObjectContent> content = hash_uploads({std::string(path)}).front();
       is_input = !content.ok() || *content != record.content;

@@ -12,7 +12,7 @@ namespace handoff {
 // Fails if a task that is not skipped would replace a recorded result that is or contains an external file of `graph`,
 // and the result has either been modified, or was made with another fingerprint before any job named that file.
 // The latter also holds for a skipped task. Also fails for an unrecorded file at a result path in an external
-// directory.
+// directory, and for a modified result in a directory that the job names in `results_directory`.
 absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>& is_skipped, const Manifest& manifest,
                                  const std::filesystem::path& results_directory);
 

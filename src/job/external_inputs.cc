@@ -154,15 +154,30 @@ bool may_precede_path(std::string_view before) {
 // The character > is no redirection in `grep '>' PATH`, in an arrow, or as an element of a list.
 bool precedes_written_path(std::string_view before) {
   if (before.ends_with('"') || before.ends_with('\'')) before.remove_suffix(1);
+  while (before.ends_with('\\')) before.remove_suffix(1);
   before = before.substr(0, before.find_last_not_of("\t ") + 1);
   if (before.ends_with('>')) return !before.ends_with("->") && !before.ends_with("=>") && !before.ends_with("\\>");
   if (before.ends_with('\0')) before.remove_suffix(1);
   return ends_with_word(before, "tee") || ends_with_word(before, "tee -a") || ends_with_word(before, "touch");
 }
 
+bool is_kernel_path(std::string_view path) {
+  return path.starts_with("/proc/") || path.starts_with("/sys/") ||
+         (path.starts_with("/dev/") && !path.starts_with("/dev/shm/"));
+}
+
+// Whether the backslashes at the start of `text` escape a quote, or continue a line before the end of a word.
+bool is_escaped_delimiter(std::string_view text) {
+  if (text.starts_with("\\\n")) return text.size() == 2 || is_in(text[2], kWordDelimiters);
+  const size_t index = text.find_first_not_of('\\');
+  return index != text.npos && is_in(text[index], "\"'`");
+}
+
 struct CommandPaths {
   std::set<std::string_view> other_paths;
   std::set<std::string_view> written_paths;
+  std::set<std::string_view>
+      directories;  // Those that precede an expansion or a pattern in a path that is not written.
 };
 
 CommandPaths parse_command_paths(std::string_view arguments) {
@@ -171,11 +186,13 @@ CommandPaths parse_command_paths(std::string_view arguments) {
     const std::string_view before = arguments.substr(0, start);
     if (!may_precede_path(before)) continue;
     const std::string_view text = arguments.substr(start, PATH_MAX);
-    if (text.starts_with("//") || text.starts_with("/proc/") || text.starts_with("/sys/") || text.starts_with("/dev/"))
-      continue;
+    if (text.starts_with("//") || is_kernel_path(text)) continue;
     std::set<std::string_view>& target = precedes_written_path(before) ? paths.written_paths : paths.other_paths;
     for (size_t end = 1; end <= text.size(); ++end) {
       const char next = end == text.size() ? '\0' : text[end];
+      if (next == '\\' && is_escaped_delimiter(text.substr(end))) target.insert(text.substr(0, end));
+      if (is_in(next, "$*?[{") && &target == &paths.other_paths)
+        paths.directories.insert(text.substr(0, text.rfind('/', end)));
       if (is_in(next, "$*?[{\\")) break;
       if (!is_in(next, kWordDelimiters) && !is_in(next, kValueDelimiters) && next != '}') continue;
       target.insert(text.substr(0, end));
@@ -302,7 +319,7 @@ void for_each_environment_path(std::string_view environment,
 }
 
 std::set<std::string_view> list_command_paths(std::string_view arguments) {
-  auto [paths, written_paths] = parse_command_paths(arguments);
+  auto [paths, written_paths, directories] = parse_command_paths(arguments);
   for (const std::string_view path : written_paths) paths.erase(path);
   return paths;
 }
@@ -312,6 +329,16 @@ std::set<std::string_view> list_command_paths(const GraphData& data) {
   absl::flat_hash_set<StringId> commands;
   for (const TaskTemplate& source : data.templates) {
     if (commands.insert(source.arguments).second) paths.merge(list_command_paths(data.get_string(source.arguments)));
+  }
+  return paths;
+}
+
+std::set<std::string_view> list_command_directories(const GraphData& data) {
+  std::set<std::string_view> paths;
+  absl::flat_hash_set<StringId> commands;
+  for (const TaskTemplate& source : data.templates) {
+    if (commands.insert(source.arguments).second)
+      paths.merge(parse_command_paths(data.get_string(source.arguments)).directories);
   }
   return paths;
 }

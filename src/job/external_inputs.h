@@ -41,6 +41,8 @@ void for_each_environment_path(std::string_view environment,
 std::set<std::string_view> list_command_paths(std::string_view arguments);
 // Does that for every command of `data`.
 std::set<std::string_view> list_command_paths(const GraphData& data);
+// Returns the literal directories of the absolute paths that the commands of `data` compute, as /data of /data/$sample.
+std::set<std::string_view> list_command_directories(const GraphData& data);
 
 // Sets `data->external_files` to the spelling of each column, to each absolute path that is a value of a task or of its
 // `env`, and to each path of list_command_paths that is missing or a regular file. Of the last two kinds, one without

@@ -32,5 +32,17 @@ TEST(CommandPathsTest, OmitsWrittenAndComputedPaths) {
     EXPECT_THAT(list_command_paths(command), ElementsAre()) << command;
 }
 
+TEST(CommandPathsTest, EndsPathAtEscapedQuoteOrLineContinuation) {
+  for (const char* command :
+       {R"-(python3 -c "open(\"/ref\")")-", R"-(sh -c "x \"open(\\\"/ref\\\")\"")-", "cat /ref\\\n  > out/x"})
+    EXPECT_THAT(list_command_paths(command), ElementsAre("/ref")) << command;
+  for (const char* command : {"cat /my\\ ref", "cat /re\\\nf", R"(sh -c "x > \"/log\"")"})
+    EXPECT_THAT(list_command_paths(command), ElementsAre()) << command;
+}
+
+TEST(CommandPathsTest, ListsSharedMemoryButNoDevice) {
+  EXPECT_THAT(list_command_paths("cat /dev/stdin /dev/shm/ref"), ElementsAre("/dev/shm/ref"));
+}
+
 }  // namespace
 }  // namespace handoff
