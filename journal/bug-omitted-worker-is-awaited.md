@@ -1,6 +1,6 @@
-# A job waits for a worker that `cluster start` has left out (open)
+# A job waits for a worker that `cluster start` has left out
 
-- **Found by:** A tester (a model). `tests/known_bugs/operator/restart_with_fewer_workers_stalls_job.py` shows it.
+- **Found by:** A tester (a model).
 - **Symptom:** After `cluster stop` and `cluster start` with one worker instead of two, a `rerun = "never"` task waits 10 minutes.
   Nothing is lost.
 - **Cause:** A stopped worker is absent, and such a task waits for it to take the second copy.
@@ -10,5 +10,10 @@
   directory also counted as one without files, `worker drain` no longer knew the worker, and a removed directory still caused the wait.
 - **Rejected:** Stopping idle workers by a drain request instead of SIGTERM. It misses a stop with a live job, and a reboot.
   Retiring only a worker that the scheduler knows to have no files misses the same cases, as it has no inventory after its restart.
-- **Not tried:** Retiring by the identity in the worker's directory, once its files could be listed.
-- **Test of the undo:** `test_local_cluster_changes.py::test_omitted_worker_stays_known`.
+- **Fix:** `cluster start` passes the scheduler the location (host, name and path) of each omitted worker that has a directory or a log.
+  Such a worker stays absent, so every wait for its files remains, and only the wait for it to take a second copy ends. Nothing is
+  journaled. Once the worker has connected, it counts as any other.
+- **Tests:** `OmittedWorkerTest`, and in `test_local_cluster_changes.py`, `test_never_task_does_not_wait_for_an_omitted_worker` and
+  `test_omitted_worker_stays_known`.
+- **Limit:** The wait remains if the cluster's directory has moved, or the worker's log was removed too. A job that lacks space
+  still waits for the absence timeout before it fails.

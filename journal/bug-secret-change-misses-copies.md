@@ -14,5 +14,6 @@
 - **Links:** Another tester (a model) showed that `cluster stop` missed the socket's file through a link to `DIR/access`. It now
   resolves the link, unless `--directory` is given.
 - **Open:** A copy of `DIR/access` with the new secret names neither the directory nor the old secret, so `cluster stop` finds no cluster
-  through it. `--directory DIR` works. A socket named after the address was not tried.
+  through it. `--directory DIR` works. A socket named after the address was rejected: an old access file with the same port
+  would stop another cluster, unless the launcher also checked the secret, and any user could take that predictable name.
   `tests/known_bugs/operator/secret_change_hides_cluster_from_access_copy.py` shows it.

@@ -9,3 +9,5 @@
   replicas that it had. Test: `TakeoverRunsTheProducerOfAnOutputThatTheAbsentWorkerLacks`.
 - **Limit:** The journal has no locations, so after a scheduler restart or a further takeover it again counts for all of them. Guessing
   that it has none would run `rerun = "never"` tasks twice. The wrong guess costs one absence timeout and another resume.
+  `tests/known_bugs/documented/resume_waits_for_absent_worker_after_restart.py` shows it. A fix must journal each copy of such an output before its
+  download starts, which was not tried. Journaling only the worker's `--disk-limit` would satisfy the script, and miss every other case.

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
 
 #include "base/checksum.h"
 #include "base/file.h"
@@ -18,6 +19,7 @@
 #include "client/manifest.h"
 #include "group/etcd_program.h"
 #include "runtime/machine_limits.h"
+#include "runtime/worker_main.h"
 
 namespace handoff {
 namespace {
@@ -59,13 +61,23 @@ absl::Status request_stop(std::string_view socket_name, const fs::path& director
 
 Access generate_loopback_access() { return generate_access({{"127.0.0.1", 0}}); }
 
+// Returns, by index, the names of the workers beyond options.worker_count that have a directory or a log.
+std::map<uint32_t, std::string> list_omitted_workers(const LocalClusterOptions& options) {
+  std::map<uint32_t, std::string> names;
+  for (const std::string& entry : list_directory(options.directory).value_or(std::vector<std::string>())) {
+    const std::string name(absl::StripSuffix(entry, ".log"));
+    uint32_t index = 0;
+    if (absl::string_view suffix = name;
+        absl::ConsumePrefix(&suffix, "worker-") && absl::SimpleAtoi(suffix, &index) && index >= options.worker_count)
+      names[index] = name;
+  }
+  return names;
+}
+
 // A worker that is not started keeps its files from the jobs that continue.
 absl::Status check_omitted_workers(const LocalClusterOptions& options) {
   uint32_t required_count = 0;
-  for (const std::string& name : list_directory(options.directory).value_or(std::vector<std::string>())) {
-    uint32_t index = 0;
-    if (absl::string_view suffix = name; !absl::ConsumePrefix(&suffix, "worker-") || !absl::SimpleAtoi(suffix, &index))
-      continue;
+  for (const auto& [index, name] : list_omitted_workers(options)) {
     const auto names = list_directory(options.directory / name / "jobs");
     if (names.ok() && !names->empty()) required_count = std::max(required_count, index + 1);
   }
@@ -87,7 +99,7 @@ uint32_t get_cpu_share(uint32_t worker_count) {
 
 uint64_t get_memory_share(uint32_t worker_count) { return worker::read_memory_limit() / worker_count; }
 
-absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access) {
+absl::StatusOr<Access> start_local_cluster(LocalClusterOptions options, std::optional<Access> access) {
   if (!access) access = generate_loopback_access();
   if (options.scheduler_count != 0 && options.scheduler_count < access->schedulers.size()) {
     return absl::InvalidArgumentError(fmt::format("--schedulers is {}, and the cluster's access file names {}",
@@ -106,6 +118,11 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
   HANDOFF_RETURN_IF_ERROR(make_private_directory(
       options.directory, {"access", "scheduler", "scheduler.log", kStopSocketFileName, "worker-[0-9]*"}));
   HANDOFF_RETURN_IF_ERROR(check_omitted_workers(options));
+  for (const auto& [index, name] : list_omitted_workers(options)) {
+    std::error_code error;  // The path is then empty, and matches no worker.
+    const uint64_t location_id = compute_location_id(name, fs::weakly_canonical(options.directory / name, error));
+    options.scheduler_arguments.push_back(fmt::format("--omitted-location={}", static_cast<int64_t>(location_id)));
+  }
   // Once the access file names three schedulers, the directory cannot start with one.
   if (access->is_group()) {
     const fs::path log_path = options.directory / "etcd-version.log";

@@ -25,7 +25,7 @@ uint64_t get_memory_share(uint32_t worker_count);
 
 // Starts a cluster that outlives this process, and returns once its workers are active. Without `access`, it gets a
 // free loopback port and a new secret. Must be called while the process has one thread.
-absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access);
+absl::StatusOr<Access> start_local_cluster(LocalClusterOptions options, std::optional<Access> access);
 
 // Returns once the processes of the cluster that start_local_cluster started with `access` have exited. Jobs that have
 // not ended continue when the cluster is started again. Returns kNotFound if no such cluster runs, or if `directory` is

@@ -127,9 +127,7 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));
   resources.config = make_config(options, resources);
   resources.config.lock_id = tags.compute_lock_id();
-  resources.config.location_id = hash_bytes(fmt::format("{}\n{}\n{}", asio::ip::host_name(), resources.config.name,
-                                                        resources.directory.path.string()))
-                                     .low;
+  resources.config.location_id = compute_location_id(resources.config.name, resources.directory.path);
   resources.data_port_options.network_thread_count =
       std::min({resources.config.cpus, count_usable_cpus(), kMaxNetworkThreadCount});
   divide_disk_limit(options, resources);
@@ -146,6 +144,10 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
 }  // namespace handoff::worker
 
 namespace handoff {
+
+uint64_t compute_location_id(const std::string& name, const std::filesystem::path& directory) {
+  return hash_bytes(fmt::format("{}\n{}\n{}", asio::ip::host_name(), name, directory.string())).low;
+}
 
 int run_worker(const WorkerOptions& options) {
   const absl::StatusOr<int> exit_code = worker::host_worker(options);

@@ -34,6 +34,9 @@ struct WorkerOptions {
   bool plaintext_data = false;
 };
 
+// Returns Hello.location_id of the worker `name` on this machine. `directory` is a canonical path.
+uint64_t compute_location_id(const std::string& name, const std::filesystem::path& directory);
+
 // `handoff worker`. Must be called before the process starts any thread, because it forks the supervisor.
 int run_worker(const WorkerOptions& options);
 

@@ -5,7 +5,7 @@ import shutil
 from contextlib import ExitStack
 
 import pytest
-from harness import run_handoff
+from harness import read_tree, run_handoff
 from test_local_cluster import ENVIRONMENT
 
 
@@ -58,6 +58,25 @@ def test_cluster_restarts_after_its_access_file_got_a_new_secret(start_local_clu
     run_cluster_command("start", "--directory", directory, "--workers", 1, exit_code=1)
     run_cluster_command("stop", option, tmp_path / name)
     start_local_cluster(directory, "--workers", 1)
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_never_task_does_not_wait_for_an_omitted_worker(start_local_cluster, tmp_path, results, is_removed):
+    (tmp_path / "link").symlink_to(tmp_path)
+    directory = tmp_path / "link/cluster"
+    start_local_cluster(directory, "--workers", 4)
+    run_cluster_command("stop", "--directory", directory)
+    if is_removed:
+        shutil.rmtree(directory / "worker-1")
+    start_local_cluster(directory, "--workers", 1)
+    tasks = [
+        {"name": "produce", "command": "echo text > out/x", "outputs": ["x"], "rerun": "never"},
+        {"name": "copy", "command": "cp in/produce/x out", "inputs": ["produce/x"], "outputs": ["x"], "results": ["x"]},
+    ]
+    job = tmp_path / "job.jsonl"
+    job.write_text("\n".join(map(json.dumps, tasks)))
+    run_handoff("run", job, "--results", results, "--access", directory / "access")
+    assert read_tree(results) == {"copy/x": "text\n"}
 
 
 def test_omitted_worker_stays_known(start_local_cluster, tmp_path):

@@ -120,6 +120,18 @@ bool has_absent_worker(const State& state) {
                              [&](const auto& entry) { return !state.get_worker(entry.first).is_live(); });
 }
 
+bool has_absent_copy_target(const State& state) {
+  const std::vector<uint64_t>& omitted_ids = state.options.omitted_location_ids;
+  return std::ranges::any_of(state.absences, [&](const auto& entry) {
+    const auto& [index, absence] = entry;
+    const WorkerEntry& worker = state.get_worker(index);
+    // A worker with an inventory has connected since this scheduler started, so something else starts it.
+    const bool is_omitted =
+        absence.inventory_at == 0 && std::ranges::count(omitted_ids, worker.record.location_id()) != 0;
+    return !worker.is_live() && !is_omitted;
+  });
+}
+
 bool has_absent_holder(const State& state, const Job& job) {
   return find_oldest_absent_inventory(state, job).has_value();
 }

@@ -23,6 +23,9 @@ void expire_absences(State& state);
 
 std::vector<std::string> list_absent_workers(const State& state);
 bool has_absent_worker(const State& state);
+// Whether an absent worker is expected to take a second copy. One that `cluster start` has omitted is not, but may
+// still return with replicas.
+bool has_absent_copy_target(const State& state);
 // Whether an absent worker may return with replicas of `job`, or of a job that it has taken over.
 bool has_absent_holder(const State& state, const Job& job);
 // Whether one of those workers may have `object`. Their replicas are known only until the scheduler restarts.

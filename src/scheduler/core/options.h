@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "protocol/ids.h"
 
@@ -25,6 +26,8 @@ struct SchedulerOptions {
   uint32_t max_worker_losses = 5;
   // No further worker can join, as in a local run, so no job waits for more disk space.
   bool has_fixed_workers = false;
+  // Hello.location_id of the workers of an earlier `cluster start` that the present one does not start.
+  std::vector<uint64_t> omitted_location_ids;
   TimeUs digest_interval_us = 60 * kSecond;
   // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;

@@ -267,7 +267,7 @@ bool awaits_second_holder(State& state, const Job& job, ObjectIndex object) {
   };
   // No task reads a pure result, so the wait would only delay the delivery that protects it.
   return (!job.graph->get_consumers(object).empty() &&
-          (awaits_free_space(state, job, object) || has_absent_worker(state))) ||
+          (awaits_free_space(state, job, object) || has_absent_copy_target(state))) ||
          std::ranges::any_of(state.live_workers, may_take_copy);
 }
 
