@@ -18,7 +18,8 @@ test requires 1.
 
 **Test.** `SwarmTest.FirstClaimOwnsARangeUntilTheSwarmIsIdle`.
 
-**That was not the only cause.** With the fix, one of eight concurrent runs on four busy cores still failed; its files were not examined. Nothing
+**That was not the only cause.** With the fix, one of eight concurrent runs on four busy cores still failed; its files were not examined, but
+[a stall](bug-stall-ends-swarm-membership.md) has that effect. Nothing
 promises that every member owns a range, so the test was wrong to wait for that in one transfer. It now repeats the broadcast, up to eight
 times, until each member has served 1 MB of one transfer, and then injects the fault as before. A chain or a tree still fails it. It passed 16 of 16 under that load.
 

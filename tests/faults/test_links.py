@@ -169,7 +169,7 @@ def test_swarm_outlives_a_member(cluster, fault):
     cluster.add_worker("origin")
     for shape, name in enumerate(members, 1):
         cluster.add_worker(name, shape=shape)
-    # A slow member may own no range. The fault needs a transfer in which each does.
+    # The fault needs a transfer in which each member owns a range. See journal/bug-stall-ends-swarm-membership.md.
     for index in range(8):
         workload = Workload(f"job{index}")
         if start_swarm(cluster, workload, members):
