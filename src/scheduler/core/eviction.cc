@@ -2,6 +2,7 @@
 
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/third_copies.h"
 
 namespace handoff {
 namespace {
@@ -15,11 +16,11 @@ struct Victim {
 // Requires that can_drop_replica holds.
 EvictionCost get_optional_copy_cost(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   if (!worker.has_present_replica(job.get_key(object)) || !is_retained(job, object)) return EvictionCost::kNone;
-  const bool is_replaceable = !is_irreplaceable(job, object);
-  if (!is_replaceable && spans_two_machines(state, job, object) &&
+  if (needs_second_machine(job, object) && spans_two_machines(state, job, object) &&
       !spans_two_machines(state, job, object, worker.index))
     return EvictionCost::kSpareCopy;
   if (job.objects[object].reference_count > 0) return EvictionCost::kNone;
+  const bool is_replaceable = !is_irreplaceable(job, object);
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
   if (safe_count >= (is_replaceable ? 1 : 2)) return EvictionCost::kNone;
   if (safe_count == 1 || !is_kept_for_takeover(job, object)) return EvictionCost::kSpareCopy;

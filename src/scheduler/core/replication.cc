@@ -99,8 +99,8 @@ bool has_space_for_third_copy(const State& state, WorkerEntry& worker, uint64_t 
 
 // Gives an irreplaceable object whose two copies share a machine a third on another.
 void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
-  if (!job.needs_two_copies(object) || count_safe_copies(state, job, object) < 2 ||
-      spans_two_machines(state, job, object) || has_one_machine(state) || !is_irreplaceable(job, object))
+  if (!needs_second_machine(job, object) || count_safe_copies(state, job, object) < 2 ||
+      spans_two_machines(state, job, object) || has_one_machine(state))
     return;
   const Key key = job.get_key(object);
   state.worklists.copy_retries.insert(key);
@@ -116,6 +116,14 @@ void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
     if (!state.is_usable(worker) || has_copy_on_machine(state, job, object, worker)) continue;
     if (!worker.replicas.contains(key) && !has_space_for_third_copy(state, worker, size_bytes)) continue;
     if (target == nullptr || get_order(worker) > get_order(*target)) target = &worker;
+  }
+  if (target == nullptr && job.mirrors_outputs() && needs_durable_copies(state, job, object)) {
+    const auto index = std::ranges::find_if(state.live_workers, [&](WorkerIndex candidate) {
+      WorkerEntry& worker = state.get_worker(candidate);
+      return state.is_usable(worker) && !has_copy_on_machine(state, job, object, worker) &&
+             evict_released_inputs(state, worker, size_bytes);
+    });
+    if (index != state.live_workers.end()) target = &state.get_worker(*index);
   }
   if (target == nullptr) return;
   const bool uses_margin = !target->replicas.contains(key) && !leaves_half_free(*target, size_bytes) &&
@@ -310,7 +318,7 @@ bool is_copy_deferred(State& state, const Job& job, ObjectIndex object) {
 
 void queue_replication(State& state, const Job& job) {
   for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
-    if (job.objects[object].is_needed() && job.objects[object].present_count > 0)
+    if (job.objects[object].present_count > 0 && (job.objects[object].is_needed() || is_retained(job, object)))
       state.worklists.underreplicated_objects.push_back(job.get_key(object));
   }
 }

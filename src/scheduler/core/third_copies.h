@@ -11,11 +11,21 @@ namespace handoff {
 // No third copy that is larger than a small share of the free space takes these bytes.
 inline uint64_t get_growth_margin_bytes(const WorkerEntry& worker) { return worker.capacity_bytes / 8; }
 
+// Whether the loss of all copies of `object` may be final. A job that mirrors deletes the inputs of its reruns at any
+// time, so this includes the outputs that it can still recompute.
+inline bool needs_second_machine(const Job& job, ObjectIndex object) {
+  return !job.can_recompute(object) || job.mirrors_outputs();
+}
+
 // Evicts the largest third copies, except the inputs of `task`, until `max_free_bytes` are free or only small ones
 // remain. Evicts none if `min_free_bytes` cannot be reached. Returns whether it evicted any.
 bool evict_third_copies(State& state, WorkerEntry& worker, uint64_t min_free_bytes = 0,
                         uint64_t max_free_bytes = UINT64_MAX, std::optional<Key> task = std::nullopt);
-// Evicts them if the last heartbeat shows that attempts outgrow their reservations and are about to fill the disk.
+// Makes space for a third copy of `size_bytes` by evicting objects that mirroring has released, if what derives from
+// them is on two machines. Returns whether the copy may start, and evicts none otherwise.
+bool evict_released_inputs(State& state, WorkerEntry& worker, uint64_t size_bytes);
+// Evicts third copies if the last heartbeat shows that attempts outgrow their reservations and are about to fill the
+// disk.
 void make_space_for_growing_attempts(State& state, WorkerEntry& worker);
 
 }  // namespace handoff
