@@ -190,21 +190,23 @@ void check_no_computed_summary(std::span<const SheetRow> rows, const std::string
   }
 }
 
-// Whether `row` lacks a number of `first_row` and only repeats the others, as the method in "mean,NA,1" does after
-// "knn,5,1".
-bool is_without_parameters(const SheetRow& row, const SheetRow& first_row) {
+// Whether `row` lacks a number that one of `rows` has, and only repeats the other numbers of the first, as the method
+// in "mean,NA,1" does after "knn,5,1".
+bool is_without_parameters(const SheetRow& row, std::span<const SheetRow> rows) {
   bool has_number = false;
   bool lacks_number = false;
   bool has_missing_value = false;
   for (size_t column = 0; column < row.cells.size(); ++column) {
     const std::string& cell = row.cells[column];
-    const std::string first_cell = column < first_row.cells.size() ? first_row.cells[column] : "";
-    if (parse_rounded_number(remove_unit(cell))) {
-      if (cell != first_cell) return false;
+    const auto has_number_in_column = [&](const SheetRow& other) {
+      return column < other.cells.size() && parse_rounded_number(remove_unit(other.cells[column]));
+    };
+    if (has_number_in_column(row)) {
+      if (!has_number_in_column(rows[0]) || cell != rows[0].cells[column]) return false;
       has_number = true;
     } else if (!cell.empty() && remove_unit(cell).empty()) {
       has_missing_value = true;
-      lacks_number |= parse_rounded_number(remove_unit(first_cell)).has_value();
+      lacks_number |= std::ranges::any_of(rows, has_number_in_column);
     }
   }
   return has_number ? lacks_number : has_missing_value;
@@ -239,7 +241,7 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   for (size_t count = rows.size(); count > 1 && is_labelled(rows[count - 1]); --count) {
     const SheetRow& row = rows[count - 1];
     const auto label = find_label(row);
-    if (is_without_parameters(row, rows[0])) break;
+    if (is_without_parameters(row, rows)) break;
     if (label_counts[*label] == 1) {
       reject_at(format_location(path, row.line),
                 "the row starts with {} and no sample follows, so it may be a summary; delete it, or move it up if it "
