@@ -5,9 +5,17 @@
   The stall evicted its last copy. The rerun wrote other bytes, and the rollback failed with `replica_count=0`.
 - **Cause:** The eviction was preferred to a failure for space. But the job can also wait.
 - **Fix:** While a rerun that can cause a rollback is open, no stall evicts the last copy of such an output, or of one that mirroring has
-  made irreplaceable in its place. The job waits for more space with a note, and does not fail for it.
-- **Tests:** `RollbackInputTest`.
-- **Cost:** Two promises conflict here, and only the rerun itself can show which applies. If it would repeat its bytes, the job fits and
-  used to finish; now it waits until a worker joins or a disk grows. A wait can be ended, and a deletion cannot be undone. No worker can
-  join a local run, so there the copy is still evicted, as the alternative is a certain failure.
+  made irreplaceable in its place. The job waits for more space with a note. After 30 leases it fails and is held, for 24 hours if it has
+  no `hold_on_failure`, so that a resume on larger disks takes the output over.
+- **What failed:** The first version waited without a timeout (simulator seeds 1700213664 and 1700218872 of `--hold`). In a local run it
+  evicted the output although only the hint of the rerun exceeded the free space. Now a local run first starts the rerun with what is free.
+- **Tests:** `RollbackInputTest`, `PinnedScenarioTest.JobThatKeepsRollbackInputsEnds`, `tests/faults/test_rollback_inputs.py`.
+- **No complete fix is possible** for a rerun that really fits only without the output. Take two jobs that differ only in whether that
+  rerun repeats its bytes. They look the same until it has run, and it can run only after the eviction. So a rule that finishes the first
+  deletes what the second needs, and a rule that keeps the output finishes neither. A cluster keeps it, because a held job can be resumed
+  and a deletion cannot be undone (`job_fails_for_unneeded_rollback_input`). A local run evicts it, because no worker can join and its
+  failure deletes the output anyway (`local_run_evicts_rollback_input`).
+- **What remains:** A job that keeps a mirrored output in place of a deleted `never` output still waits without a timeout, because a held
+  job would not keep that output.
+- **Rejected:** Evicting after the timeout. It finishes the first job, but trades a wait for a loss in the second.
 - **Unchanged:** Without an open rerun, a job that fits may still give up a `never` output that all its consumers have read.

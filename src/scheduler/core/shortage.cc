@@ -152,10 +152,11 @@ bool is_held_for_reruns(const Job& job, ObjectIndex object) {
 }
 
 // Whether the job stores objects that no stall evicts while its reruns are open. Linear in the job.
-bool has_reserved_rollback_inputs(const State& state, const Job& job) {
+bool has_reserved_rollback_inputs(const State& state, const Job& job, bool ignores_never_outputs = false) {
   return std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
     const Object& entry = job.objects[object];
-    return entry.reference_count == 0 && entry.present_count > 0 && is_reserved_for_rollback(state, job, object);
+    return entry.reference_count == 0 && entry.present_count > 0 &&
+           !(ignores_never_outputs && job.is_never_output(object)) && is_reserved_for_rollback(state, job, object);
   });
 }
 
@@ -199,10 +200,22 @@ bool risk_never_outputs(State& state, Job& job) {
   return job.risks_never_outputs = true;
 }
 
-bool risk_rollback_inputs(State& state, Job& job) {
-  if (!protects_rollback_inputs(state, job)) return false;
-  job.has_failed_search = false;
-  return job.space_wait.risks_rollback_inputs = true;
+// Fails a job that has long kept inputs for a rollback, and holds it, so that a resume can take those over.
+bool end_wait_for_rollback_space(State& state, Job& job) {
+  // A held job would not keep the outputs that have replaced a deleted one of rerun=never.
+  if (!has_reserved_rollback_inputs(state, job) ||
+      has_reserved_rollback_inputs(state, job, /*ignores_never_outputs=*/true))
+    return false;
+  if (job.space_wait.reserved_since == 0) job.space_wait.reserved_since = state.now;
+  if (state.now - job.space_wait.reserved_since < 30 * state.options.lease_us) return false;
+  add_job_error(state, job,
+                fmt::format("the job does not fit on the workers' disks beside the outputs with rerun=never that a "
+                            "rollback may read: {}. Then continue with --resume{}",
+                            describe_shortage(state, job),
+                            job.totals.results_directory().id() == 0 ? ", after a `handoff collect` of this job" : ""));
+  state.change_totals(job).set_lacks_rollback_space(true);
+  fail_job(state, job);
+  return true;
 }
 
 // A hint may be too high.
@@ -210,6 +223,14 @@ bool undercut_hints(State& /*state*/, Job& job) {
   const TaskIndex task = get_front_task(job);
   return job.tasks[task].is_ready && job.graph->get_settings(task).disk_hint_bytes > job.get_row(task).min_disk_bytes &&
          !std::exchange(job.may_undercut_hints, true);
+}
+
+bool risk_rollback_inputs(State& state, Job& job) {
+  if (!protects_rollback_inputs(state, job)) return false;
+  // A local run gives up even outputs of rerun=never, so it first tries the free space.
+  if (state.options.has_fixed_workers && job.booking.has_never_task && undercut_hints(state, job)) return true;
+  job.has_failed_search = false;
+  return job.space_wait.risks_rollback_inputs = true;
 }
 
 // Returns whether `take_step` applied to any of `jobs`.
@@ -479,6 +500,10 @@ bool resolve_shortage(State& state, bool may_fail) {
     if (apply_step(state, jobs, delete_rewritten_outputs) || (may_risk && apply_step(state, jobs, risk_never_outputs)))
       return true;
     if (apply_step(state, jobs, undercut_hints)) return true;
+    const auto keeps_second_copies = [&](const Job* job) { return protects_never_outputs(state, *job); };
+    if (may_fail && !awaits_lost_worker && std::ranges::none_of(jobs, keeps_second_copies) &&
+        std::ranges::any_of(jobs, [&](Job* job) { return end_wait_for_rollback_space(state, *job); }))
+      return true;
     const auto keeps_never_outputs = [&](const Job* job) {
       return protects_never_outputs(state, *job) || has_reserved_rollback_inputs(state, *job);
     };

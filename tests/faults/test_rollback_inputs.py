@@ -1,0 +1,55 @@
+"""A rerun has no space beside the last copy of an output with rerun=never, which its rollback would read."""
+
+from fault_cluster import MEGABYTE
+
+LOST_OUTPUT_BYTES = 12345
+
+
+def make_job(directory, scratch_megabytes=55):
+    """`join` deletes the replica of split/large once. The rerun of `split` writes other bytes."""
+    split = f"""
+        head -c {scratch_megabytes}MB /dev/zero > out/scratch
+        head -c 1000 /dev/urandom > out/small; head -c {LOST_OUTPUT_BYTES} /dev/urandom > out/large
+    """
+    fetch = f"echo run >> {directory}/fetch-runs; head -c 45MB /dev/zero > out/x"
+    join = f"""
+        if mkdir {directory}/replica-was-deleted; then rm {directory}/small/jobs/*/*.{LOST_OUTPUT_BYTES}.*; fi
+        wc -c < in/fetch/x > out/x
+    """
+    tasks = [
+        {"name": "split", "outputs": ["small", "large", "scratch"], "disk": "56MB", "command": split},
+        {"name": "fetch", "outputs": ["x"], "rerun": "never", "disk": "46MB", "command": fetch},
+        {"name": "join", "inputs": ["split/small", "fetch/x"], "outputs": ["x"], "disk": "1MB", "command": join},
+        {"name": "finish", "inputs": ["join/x", "split/large"], "outputs": ["x"], "command": "cp in/join/x out/x"},
+    ]
+    return [{"results": ["x"] if task["name"] == "finish" else [], **task} for task in tasks]
+
+
+def test_job_is_held_and_resumes_on_a_larger_disk(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.start_scheduler("--lease=1s")  # The job waits for 30 leases.
+    cluster.add_worker("small", disk_limit=90 * MEGABYTE)
+    results = cluster.directory / "results"
+    job = cluster.write_job(make_job(cluster.directory))
+    cluster.run("submit", job)
+    cluster.run("wait", 1, exit_code=1)
+    error = cluster.run("collect", 1, "--results", results, exit_code=1).stderr
+    assert "outputs with rerun=never that a rollback may read" in error
+    assert cluster.get_status(1)["state"] == "held"
+
+    cluster.add_worker("large", disk_limit=1000 * MEGABYTE)
+    cluster.run("run", job, "--results", results, "--resume")
+    assert (results / "finish/x").read_text() == "45000000\n"
+    assert (cluster.directory / "fetch-runs").read_text() == "run\n"
+
+
+def test_local_run_tries_the_free_space_before_it_evicts(stopped_cluster):
+    """Only the hint of the rerun exceeds the free space."""
+    cluster = stopped_cluster
+    cluster.start_scheduler("--lease=2s", "--fixed-workers")
+    cluster.add_worker("small", disk_limit=90 * MEGABYTE)
+    results = cluster.directory / "results"
+    job = cluster.write_job(make_job(cluster.directory, scratch_megabytes=1))
+    assert cluster.get_json("run", job, "--results", results)["rerun_count"] >= 2
+    assert (results / "finish/x").read_text() == "45000000\n"
+    assert (cluster.directory / "fetch-runs").read_text() == "run\n"
