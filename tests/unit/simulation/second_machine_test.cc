@@ -38,7 +38,8 @@ void expect_job_survives_machine_loss(int sample_count, const WorkerSettings& re
 }
 
 TEST(SecondMachineTest, MirroredOutputsGetCopiesOnAMachineThatJoins) {
-  expect_job_survives_machine_loss(9, {.start_time = 600 * kSecond, .machine_id = 2});
+  for (int sample_count = 8; sample_count <= 11; ++sample_count)
+    expect_job_survives_machine_loss(sample_count, {.start_time = 600 * kSecond, .machine_id = 2});
 }
 
 TEST(SecondMachineTest, MirroredOutputsDisplaceReleasedInputs) {
