@@ -30,13 +30,13 @@ absl::Status check_member_order(const Access& source, const Access& access) {
         std::ranges::find(source.schedulers, access.schedulers[index]) - source.schedulers.begin();
     if (source_index == index || source_index == kGroupSize) continue;
     // `source` may itself have the address at the wrong index. A member that is down takes its index at its next start.
-    const auto rows = query_members(TlsContext(source.secret), source);
-    if (rows.ok() && (*rows)[source_index].state() == "unreachable") continue;
-    return absl::InvalidArgumentError(
-        fmt::format("--scheduler {} is member {} in {} and would become member {}; keep the order of {}, and write a "
-                    "new address in the position of the one that it replaces",
-                    format_address(access.schedulers[index]), source_index + 1, source.path.string(), index + 1,
-                    format_addresses(source.schedulers)));
+    const size_t running_index = query_member_index(TlsContext(source.secret), source, source_index).value_or(index);
+    if (running_index == index) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "--scheduler {} is member {} of the running group and would become member {}; write a new address in the "
+        "position of the one that it replaces in {}. To move a new member that has started at the wrong position, stop "
+        "it first",
+        format_address(access.schedulers[index]), running_index + 1, index + 1, format_addresses(source.schedulers)));
   }
   return absl::OkStatus();
 }

@@ -200,4 +200,13 @@ absl::StatusOr<std::vector<pb::SchedulerStatus>> query_members(const TlsContext&
   return rows;
 }
 
+std::optional<size_t> query_member_index(const TlsContext& tls, const Access& access, size_t index) {
+  BlockingWatcher blocking(tls, access);
+  const MemberWatcher& watcher = blocking.watcher;
+  blocking.wait_until([&] { return watcher.get_status(index) != nullptr || !watcher.get_error(index).ok(); },
+                      kQueryTimeoutUs);
+  if (watcher.get_status(index) == nullptr) return std::nullopt;
+  return watcher.get_status(index)->member_index();
+}
+
 }  // namespace handoff

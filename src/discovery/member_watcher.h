@@ -73,5 +73,8 @@ absl::StatusOr<Leader> find_leader(const TlsContext& tls, const Access& access, 
                                    bool* can_elect = nullptr);
 // Blocks, and returns one row per member. Fails only if they reject the secret. Requires access.is_group().
 absl::StatusOr<std::vector<pb::SchedulerStatus>> query_members(const TlsContext& tls, const Access& access);
+// Blocks, and returns the index with which the member at access.schedulers[index] runs, or nullopt if it does not
+// answer. Requires access.is_group().
+std::optional<size_t> query_member_index(const TlsContext& tls, const Access& access, size_t index);
 
 }  // namespace handoff

@@ -71,6 +71,19 @@ def test_access_create_corrects_the_index_of_a_replacement(stopped_cluster):
     assert f'"{first}", "{replacement}", "{third}"' in cluster.access_file.read_text()
 
 
+def test_access_create_restores_the_index_of_a_running_member(group):
+    cluster = group.cluster
+    first, second, third = group.addresses
+    replacement = cluster.reserve_address()
+    path = cluster.directory / "edited-access"
+    path.touch(0o600)
+    path.write_text(cluster.access_file.read_text().replace(f'"{second}", "{third}"', f'"{third}", "{replacement}"'))
+    assert second not in path.read_text()
+    options = [f"--scheduler={address}" for address in (first, replacement, third)]
+    cluster.run("access", "create", *options, "--secret-from", path, "--output", path)
+    assert f'"{first}", "{replacement}", "{third}"' in path.read_text()
+
+
 def test_members_ignore_a_file_that_moves_a_connected_member(group):
     cluster = group.cluster
     first, second, third = group.addresses
