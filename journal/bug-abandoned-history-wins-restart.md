@@ -67,3 +67,18 @@ directory after a crash, and now chooses as the manual says. The peers of `Membe
 **Open, from reading the code:** A stale reservation still counts if the abandoned history has had a single scheduler or over 16
 generations, because its ancestors then prove no other history. A directory without `journal/history`, whose group last ran 0.4.0, has no
 stored position.
+
+## An outdated backup from before the conversion
+
+A tester, which is a model, started a single scheduler on such a backup. A worker marked it as outdated, but the records of that start put it
+past the conversion, so the third fix refused the next start of all three. The mark was read only from a former member's journal.
+
+**Fifth fix:** The mark is read from every single scheduler's journal, and such a one yields to a group's. It is kept as
+`journal-replaced-*`, with a warning. It does not yield to another journal that was never in a group, because a worker that has joined an old
+backup marks the current journal too.
+
+**Test:** `test_outdated_backup_from_before_the_conversion_yields_to_the_group` and `OutdatedBackupYieldsToItsGroupButNotToAnotherSingleScheduler`.
+
+**Not changed:** The refusal of a single scheduler's directory beside its own old backup. It needs a conversion in which a new member starts
+on that backup instead of an empty directory, and after a snapshot nothing shows that the backup is a prefix. Once one member has the
+group's journal, any backup from before the conversion is accepted.

@@ -61,7 +61,9 @@ bool is_outvoted(const pb::JournalVersion& version, const pb::JournalVersion& se
 // Whether `newest` is known to have the records of `other`, or to come from a single scheduler that has ended its
 // generation. Journals without ids have only their order.
 bool supersedes_journal(const pb::JournalVersion& newest, const pb::JournalVersion& other) {
-  if (other.position() == 0 || other.is_outdated()) return true;
+  if (other.position() == 0) return true;
+  // A worker also marks the current journal if it has joined an old copy, so the mark alone does not let a copy win.
+  if (other.is_outdated() && std::max(get_last_generation(newest), get_last_generation(other)) != 0) return true;
   // Nothing shows whether the shorter of two single schedulers' journals is a prefix of the longer one.
   if (newest.generation() == 0 && other.generation() == 0 && newest.ended_generation() == other.ended_generation()) {
     return newest.position() == other.position() && newest.content_digest() == other.content_digest();
@@ -92,7 +94,7 @@ bool supersedes_journal(const pb::JournalVersion& newest, const pb::JournalVersi
 // Whether `single` has never been in a group, and has continued past the position at which the groups of `other` began.
 // Either one may be the abandoned history, however many members have it.
 bool has_diverged_before_group(const pb::JournalVersion& single, const pb::JournalVersion& other) {
-  if (get_last_generation(single) != 0 || !single.ancestors().empty()) return false;
+  if (get_last_generation(single) != 0 || !single.ancestors().empty() || single.is_outdated()) return false;
   if (other.ancestors().empty() || other.is_outdated()) return false;
   const uint64_t base_position = other.ancestors(0).position();  // 0: unknown, or the group began empty.
   return base_position != 0 && single.position() > base_position;

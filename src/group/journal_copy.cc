@@ -88,7 +88,7 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   const auto read_batch = [&state, &hasher](std::string_view batch, auto...) {
     if (state.version.generation() == 0) hasher.add_bytes(batch);
     if (state.cluster_id == 0) state.cluster_id = find_cluster_id(batch);
-    if (state.version.ended_generation() != 0) read_outdated_mark(batch, state.version);
+    if (state.version.generation() == 0) read_outdated_mark(batch, state.version);
     return absl::OkStatus();
   };
   HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(copy->directory_, copy->graphs_));

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from group_harness import MEMBERS
+from group_harness import MEMBERS, Group
 from harness import TIMEOUT_SECONDS, wait_until
 from test_state_recovery import (
     HEADER_BYTES,
@@ -32,6 +32,7 @@ def resolve_conflict(group, kept_index):
     logs = [f"member-{index}" for index in MEMBERS]
     wait_until(lambda: all("may have different histories" in group.cluster.read_log(name) for name in logs))
     assert group.get_states() == ["catching-up"] * 3
+    assert list_replaced_journals(group) == []
     others = set(MEMBERS) - {kept_index}
     group.kill_members(*others)
     for index in others:
@@ -70,6 +71,29 @@ def test_journal_that_a_single_scheduler_found_outdated_supersedes_no_member(gro
     start_group(group)
     assert list_job_names(cluster) == ["late"]
     assert [path.parent for path in list_replaced_journals(group)] == [group.directories[lagging]]
+
+
+def test_outdated_backup_from_before_the_conversion_yields_to_the_group(cluster):
+    submit_job(cluster, "early")
+    cluster.kill_scheduler()
+    group = Group(cluster)
+    backup = group.save_directory(0)
+    start_group(group)
+    worker = cluster.start_worker()
+    early_graphs = set((group.directories[0] / "graphs").glob("?" * 32))
+    submit_job(cluster, "late")
+    [graph] = wait_until(lambda: set((group.directories[0] / "graphs").glob("?" * 32)) - early_graphs)
+    wait_until(lambda: graph.name in (worker.directory / "identity").read_text())
+    wait_for_equal_journals(group)
+    group.kill_members()
+    group.replace_directory(0, backup)
+    group.write_access_file(cluster.access_file, group.addresses[:1])
+    group.start_members(0)
+    assert group.processes[0].wait(TIMEOUT_SECONDS) == 1
+    assert "is an outdated copy" in cluster.read_log("member-0")
+    start_group(group)
+    assert list_job_names(cluster) == ["early", "late"]
+    assert group.directories[0] in [path.parent for path in list_replaced_journals(group)]
 
 
 @pytest.mark.parametrize(

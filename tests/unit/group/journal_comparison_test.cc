@@ -167,6 +167,18 @@ TEST_F(JournalComparisonTest, RefusesASingleSchedulerThatIsBehindTheGenerationTh
   expect_base({single, earlier, current_}, &single);
 }
 
+// Release 0.4.0 stored no history, so the position at which the single scheduler began is unknown.
+TEST_F(JournalComparisonTest, SingleSchedulerWithoutAHistorySupersedesOnlyJournalsThatAreNotLonger) {
+  pb::JournalVersion single = end_group(current_, current_.generation());
+  single.clear_ancestors();
+  pb::JournalVersion member;
+  member.set_generation(current_.generation());
+  member.set_position(single.position());
+  expect_base({single, member, member}, &single);
+  member.set_position(single.position() + 1);
+  expect_base({single, member, member}, nullptr);
+}
+
 TEST_F(JournalComparisonTest, RefusesASingleSchedulerThatContinuedPastItsConversion) {
   pb::JournalVersion single;
   single.set_generation_id(99);
@@ -194,6 +206,22 @@ TEST_F(JournalComparisonTest, BackupFromBeforeAConversionIsNeverRefused) {
         expect_base({newest, backup, empty_}, &newest);
       }
     }
+  }
+}
+
+TEST_F(JournalComparisonTest, OutdatedBackupYieldsToItsGroupButNotToAnotherSingleScheduler) {
+  pb::JournalVersion single;
+  single.set_generation_id(99);
+  single.set_position(5);
+  const pb::JournalVersion group = add_generations(single, 1);
+  for (const uint64_t position : {single.position() + 1, group.position() + 1}) {
+    pb::JournalVersion outdated = single;
+    outdated.set_position(position);
+    outdated.set_is_outdated(true);
+    expect_base({outdated, group, group}, &group);
+    expect_base({outdated, group, single}, &group);
+    expect_base({outdated, single, empty_}, nullptr);
+    expect_base({outdated, outdated, empty_}, &outdated);
   }
 }
 
