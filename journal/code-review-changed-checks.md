@@ -163,3 +163,20 @@ A model that wrote none of these changes read them.
 | `2b479c8` | The test of a moved member starts its group | Same assertions. The move of a stopped member is now allowed |
 | `190d6bc` | 11 attempts after a report of another full device | As before `545f150` |
 | `3b34a29` | The failing filter in a container runs for 3 s | Weaker. One that fails within 1 s passes for `grep` again, which the README lists |
+
+## Checks that changed before the release of 0.5.0
+
+A model that wrote none of these changes read them. It ran the changed tests, but not the simulator.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `2bb71c4` | Two single schedulers' journals are refused, where the longer one won | Stricter about the result. It no longer showed that the shorter journal survives, so `resolve_conflict` now asserts that none is replaced |
+| `2bb71c4` | `SingleSchedulerSupersedesTheGroupThatItEnded` loses the member that had missed a generation | Stricter: that case expected the loss, and another test asserts its refusal. But `end_group` now always stores a position, which left the rule for a directory of 0.4.0 untested. Restored as `SingleSchedulerWithoutAHistorySupersedesOnlyJournalsThatAreNotLonger` |
+| `2bb71c4` | `test_group_becomes_a_single_scheduler_...` chooses the newest directory, not the last leader's | As strict: the assertions are equal, and the choice is the manual's |
+| `2bb71c4` | The peers of `MemberTest` have `generation=1` | As strict: setup only |
+| `ea6ed2d` | `check_rerun` excuses a rerun only if the holders were unreachable when a producer's rerun was committed | Stricter in both respects that the third review named |
+| `f608421` | A conditional assignment under `set -u` leaves a use | Stricter, like the product. Eight contexts of the removed exemption were deleted instead of inverted. Restored with the new expectation |
+| `7a0f53b` | The compatibility tests fix `PATH`, and add a stopped submit, a check and a drain | Stricter: `PATH` is compared, not ignored |
+| `7a0f53b` | The generator accepts its temporary directory in graphs | Weaker, and not restored: a graph now stores the paths of its source files. The check concerns the archive, not the product, and the program's directory is still refused |
+| `190d6bc` | 11 attempts after a report of another full device, not 2 | Weaker than `545f150`, whose fix it undoes, and as strict as before it. The count is exact, and a new test covers the reason |
+| `74e3281` | That test no longer asserts the last outcome | Needlessly weaker: only the value had changed. Restored with `disk_full` |

@@ -98,6 +98,7 @@ def test_report_of_another_full_device_is_repeated_a_bounded_number_of_times(clu
     job_id = cluster.submit([producer, make_task(command, inputs=["index/d"], disk="1MB")])
     wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 11)
     assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 11
+    assert cluster.get_json("logs", job_id, "t")["last_report"]["exit"]["outcome"] == "disk_full"
 
 
 def get_supervisor_id(worker):

@@ -107,11 +107,27 @@ TEST(ShellBranchesTest, ExpansionWhoseFailureIsIgnoredIsUse) {
   const auto find_use_after = [](const std::string& assignment, const std::string& line) {
     return find_variable_use("bash\0-euo\0pipefail\0-c\0"s + assignment + "\n" + line + '\0', "lane");
   };
-  for (const std::string line : {"echo \"$(echo \"$lane\" | a)\"", "echo `a $lane`", "a < <(echo $lane)",
-                                 "export x=$(a $lane)", "if echo $lane | a; then b; fi", "if a | b $lane; then c; fi",
-                                 "echo $lane | a || b", "if (a $lane); then b; fi",
-                                 "if echo $lane \\\n | a; then b; fi", "if a | awk '{ b; c }' |\n d $lane; then e; fi",
-                                 "x=$(a $lane) || x=1", "(a $lane) || true", "f() { a $lane; }; echo $(f)"}) {
+  for (const std::string line : {"echo \"$(echo \"$lane\" | a)\"",
+                                 "echo `a $lane`",
+                                 "a < <(echo $lane)",
+                                 "export x=$(a $lane)",
+                                 "if echo $lane | a; then b; fi",
+                                 "if a | b $lane; then c; fi",
+                                 "echo $lane | a || b",
+                                 "if (a $lane); then b; fi",
+                                 "if echo $lane \\\n | a; then b; fi",
+                                 "if a | awk '{ b; c }' |\n d $lane; then e; fi",
+                                 "x=$(a $lane) || x=1",
+                                 "(a $lane) || true",
+                                 "f() { a $lane; }; echo $(f)",
+                                 "x=$(a $lane)",
+                                 "x=\"$(a $lane | b)\"",
+                                 "(a $lane)",
+                                 "a $lane | b",
+                                 "a $lane || b | c",
+                                 "if [ $lane = 1 ]; then a $lane | b; fi",
+                                 "echo $(($lane + 1))",
+                                 "echo $(a) $lane"}) {
     EXPECT_EQ(find_use_after("a && lane=1", line), VariableUse::kRequired) << line;
     EXPECT_EQ(find_use_after("lane=1", line), VariableUse::kNone) << line;
   }
