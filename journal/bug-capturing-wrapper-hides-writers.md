@@ -30,10 +30,10 @@ a background process now fails the task by a container's rules, and `background 
 | `time` in the wrapper omitted the command's CPU time and memory, because nobody waited for the subreaper | Fixed. The reaper's exit was the shell's signal that the command had ended, so it could not wait. It now writes the exit code to the shell's pipe, and always waits |
 | A wrapper with a pipe that it does not wait for gets a container's 2 s for signals, as in 0.4.0 | [Fixed](bug-reaper-rules-differ.md) |
 | The inserted shell neither forwards nor survives a signal from `timeout` in the wrapper | Open: `pipe_wrapper_breaks_signal_handler`. By reasoning, and not built: a shell that only survives makes `timeout --foreground` ineffective, and one that forwards delivers the signal of a plain `timeout` again, after the handler has started |
-| A `grep` filter without a match counts as a writer once `out/` has changed | [Fixed](bug-reaper-rules-differ.md) |
+| A `grep` filter without a match counts as a writer once `out/` has changed | Open, a [fix was undone](bug-reaper-rules-differ.md#two-exemptions-were-undone): `pipe_wrapper_fails_grep_filter` |
 
 **Still open.** A list that does not start with `bash` or `sh` gets no inserted shell, for the [same reason](bug-container-hides-writers.md#the-command-was-a-list)
 as in a container. The script is `capturing_wrapper_hides_writer_of_list`.
 
 `seq 3 > out/x 2> >(grep ERR >&2)` failed in 4 of 50 tasks under a capturing wrapper, and in 3 of 50 without any, at a load average of 90. By reasoning, the subshell
-still has the output as its stdout at the command's exit. With the redirections in the other order, none of 50 failed. That is [fixed](bug-reaper-rules-differ.md) too.
+still has the output as its stdout at the command's exit. With the redirections in the other order, none of 50 failed. That stays [open](bug-reaper-rules-differ.md#two-exemptions-were-undone) too.

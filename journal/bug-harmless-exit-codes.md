@@ -21,7 +21,7 @@ All outputs must exist, and the process must have none open. Code 1 is ignored i
 **Test.** `tests/integration/test_harmless_exit_codes.py`, with both sides.
 
 **Cost.** A writer that meets these conditions, and fails before it appends to an existing output, goes unnoticed. A `grep` in a
-pipeline still needs `|| true`.
+script file or a pipeline, and `>(grep ... > out/x)`, still need `|| true`.
 
 ## The rule for `kill` was undone
 
@@ -34,9 +34,10 @@ load. The worker cannot see which process has received a signal, and a wrong res
 **Open.** The killed helper fails its task again, with a message that names the remedy, `wait $! || true`. The script is
 `killed_helper_fails_task`.
 
-## A filter that has not started yet
+## Still open: a filter that has not started yet
 
 A tester, which is a model, saw `cmd > out/x 2> >(grep -v WARN >&2)` without a match fail some very short commands under load. The subshell
 inherits `out/x` as its stdout until it applies `>&2`, so an inspection before that takes it for a writer. At that time it looks the same as
 `> out/x 2> >(sort; exit 1)`, whose error must count, and it may end before the next inspection. Ignoring the descriptor would trade this
-failure for a truncated output. The [name of the ended program](bug-reaper-rules-differ.md) tells the two apart.
+failure for a truncated output. A fix by the name of the ended program [was undone](bug-reaper-rules-differ.md#two-exemptions-were-undone).
+`late_grep_filter_fails_task` and `stderr_filter_after_output_fails_task` show it.

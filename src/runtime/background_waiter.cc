@@ -29,6 +29,22 @@ constexpr auto kGrepPrograms = std::to_array<std::string_view>({"egrep", "fgrep"
 
 bool is_grep(std::string_view program) { return std::ranges::count(kGrepPrograms, program) > 0; }
 
+struct ProgramCounts {
+  size_t grep_count = 0;  // Includes a program that has ended meanwhile.
+  size_t other_count = 0;
+};
+
+// Counts `root` and its descendants, except subshells.
+ProgramCounts count_programs(pid_t root) {
+  ProgramCounts counts;
+  for (pid_t process : list_process_trees({root})) {
+    if (is_fork_without_exec(process)) continue;
+    const std::string name = read_program_name(process);
+    ++(name.empty() || is_grep(name) ? counts.grep_count : counts.other_count);
+  }
+  return counts;
+}
+
 // A signal that the process handles does not count: its exit code must not depend on when it takes that signal.
 bool has_pending_termination(pid_t process) {
   const std::string status = read_file(fmt::format("/proc/{}/status", process)).value_or("");
@@ -73,7 +89,7 @@ TaskError make_failed_orphan_error(const std::string& output, const std::string&
   const bool is_signal = exit.signal_number != 0;
   return {.message = fmt::format(
               "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}. "
-              "If that is harmless, as for `>(grep ... | sort)` without a match, append `|| true` to its command. "
+              "If that is harmless, as for `>(grep ...)` without a match, append `|| true` to its command. "
               "After `kill $!`, add `wait $! || true`",
               output, processes, process, is_signal ? "was killed by signal" : "exited with code",
               is_signal ? exit.signal_number : exit.exit_code)};
@@ -156,15 +172,8 @@ BackgroundWaiter::Exemption BackgroundWaiter::choose_exemption(pid_t orphan,
     exemption.any_status_until_us = INT64_MAX;
   }
   // For grep, code 1 means that no line has matched. Its subshell may be just before its start or after its exit.
-  ProcessSet programs = list_process_trees({orphan});
-  std::erase_if(programs, is_fork_without_exec);
-  // A sed that has parsed its script reports errors with other codes.
-  std::erase_if(programs, [&](pid_t process) { return reads_pipe && read_program_name(process) == "sed"; });
-  const size_t grep_count = std::erase_if(programs, [](pid_t process) {
-    const std::string name = read_program_name(process);
-    return name.empty() || is_grep(name);
-  });
-  if (programs.empty() && names_grep(sandbox_.get_spec())) {
+  const auto [grep_count, other_count] = count_programs(orphan);
+  if (other_count == 0 && names_grep(sandbox_.get_spec())) {
     exemption.code_1_until_us = grep_count > 0 && reads_pipe ? INT64_MAX : kFirstInspectionUs;
   }
   return exemption;
@@ -204,6 +213,7 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   const std::set<std::string> read_pipes = list_read_pipes(processes);
   for (auto& [orphan, exemption] : exemptions_) {
     if (read_pipes.contains(read_descriptor_target(orphan, STDOUT_FILENO))) exemption.any_status_until_us = -1;
+    if (exemption.code_1_until_us >= 0 && count_programs(orphan).other_count > 0) exemption.code_1_until_us = -1;
   }
   for (pid_t process : processes) {
     has_pending_reader |= !outputs_->digests.empty() && is_broken_pipe(process, STDIN_FILENO);
@@ -226,9 +236,9 @@ std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
     if (is_signal) fatal_signals_.insert(signal_number);
     const Exemption exemption = exemptions_[process];
     exemptions_.erase(process);
-    // A grep that exits with 1 has finished its work. A subshell with that code may have skipped the rest of its own.
-    const bool is_grep_code =
-        exit_code == 1 && (status.program.empty() ? waited_us_ <= exemption.code_1_until_us : is_grep(status.program));
+    // The name alone excuses nothing: Bash executes the grep of `(tool > out/x; grep -q END out/x)` in the subshell.
+    const bool is_grep_code = exit_code == 1 && waited_us_ <= exemption.code_1_until_us &&
+                              (status.program.empty() || is_grep(status.program));
     const bool is_ignored =
         ended_processes_.erase(process) > 0 || waited_us_ <= exemption.any_status_until_us || is_grep_code;
     if (is_ignored || sandbox_.get_declared_output_count() == 0) continue;

@@ -57,7 +57,7 @@ bool is_harmless(const OrphanRecord& record, const pb::TaskSpec& spec, int64_t l
   if (record.was_exiting) return true;
   const bool may_be_grep =
       names_grep(spec) && !record.runs_other_program && (record.runs_grep || record.delay_ms < kMinStartedFilterMs);
-  return exit.exit_code == 1 && (record.is_grep || (!may_be_writer && may_be_grep));
+  return !may_be_writer && may_be_grep && exit.exit_code == 1;
 }
 
 }  // namespace

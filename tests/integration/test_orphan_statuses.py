@@ -8,7 +8,7 @@ from test_background_processes import CONTAINER, get_exit, make_tasks
 from test_capturing_wrappers import EXIT_PIPE_WRAPPER, run_tasks
 from test_container_writers import HOST_PROC_CONTAINER
 from test_exit_codes import AFTER_EXIT
-from test_harmless_exit_codes import STARTED
+from test_harmless_exit_codes import STARTED, WAIT_FOR_INSPECTION
 
 WRAPPERS = {"exit-pipe": EXIT_PIPE_WRAPPER, "container": CONTAINER, "host-proc": HOST_PROC_CONTAINER}
 
@@ -19,6 +19,12 @@ def make_wrapped_tasks(commands, wrappers):
         for suffix, wrapper in wrappers.items()
         for task in make_tasks({f"{name}-{suffix}": command for name, command in commands.items()}, wrapper=wrapper)
     ]
+
+
+def make_stage_wait_command(name_pattern):
+    """Returns a command that waits until the program names of the children of `$!` match `name_pattern`."""
+    list_stages = "for id in $(< /proc/$!/task/$!/children); do cat /proc/$id/comm; done"
+    return f"until [[ $({list_stages}) == {name_pattern} ]]; do sleep 0.02; done"
 
 
 def test_terminated_writer_fails_the_task(start_cluster, results):
@@ -36,24 +42,44 @@ def test_terminated_writer_fails_the_task(start_cluster, results):
         assert "killed by signal 15" in get_exit(cluster, task["name"])["message"], task["name"]
 
 
-def test_process_that_ends_as_grep_without_a_match_fails_no_task(start_cluster, results):
-    commands = {
-        "late": f"echo a > out/x 2> >({AFTER_EXIT}; grep -v WARN >&2)",
-        "beside-writer": f"exec 2> >(grep ERROR >&2); ({AFTER_EXIT}; echo a) > out/x &",
-        "writer": f"echo b > >({AFTER_EXIT}; echo a > out/x; grep ERROR >> out/x)",
-    }
+def test_failed_grep_check_of_an_output_fails_the_task(start_cluster, results):
+    writer = f"{AFTER_EXIT}; head -n 3 > out/x; grep -qx 10 out/x"
+    commands = {"substitution": f"seq 10 > >({writer})", "subshell": f"seq 10 > rows; ({writer}) < rows &"}
     tasks = make_tasks(commands) + make_wrapped_tasks(commands, WRAPPERS)
-    run_tasks(start_cluster, results, tasks, exit_code=0)
-    assert read_tree(results) == {f"{task['name']}/x": "a\n" for task in tasks}
+    cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
+    for task in tasks:
+        assert "exited with code 1" in get_exit(cluster, task["name"])["message"], task["name"]
 
 
-def test_pipeline_after_grep_is_harmless_only_with_sed(start_cluster, tmp_path, results):
+def test_program_that_starts_after_the_exit_does_not_pass_for_grep(start_cluster, tmp_path, results):
+    (tmp_path / "report.sh").write_text(f"{WAIT_FOR_INSPECTION}; exit 1\n")
+
+    def make_command(pipeline, stage_pattern):
+        # At the command's exit, the subshell runs only `pipeline`, whose input stays open until after that.
+        subshell = f"{pipeline} > rows; sh {tmp_path}/report.sh; echo b >> out/x"
+        wait_for_stages = make_stage_wait_command(stage_pattern)
+        return f"echo a > out/x; exec 3> >({subshell}); echo b >&3; {wait_for_stages}; ({AFTER_EXIT}) &"
+
+    tasks = make_tasks({"grep": make_command("grep b", "grep"), "sed": make_command("grep b | sed s/^/c/", "grep?sed")})
+    cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
+    for task in tasks:
+        assert "exited with code 1" in get_exit(cluster, task["name"])["message"], task["name"]
+
+
+def test_sigpipe_of_a_substitution_that_writes_an_output_fails_the_task(start_cluster, results):
+    command = f"exec 3> out/x; head -n 1 <(echo a; {AFTER_EXIT}; seq 1000000; echo b >&3) >&3"
+    tasks = make_wrapped_tasks({"t": command}, WRAPPERS)
+    cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
+    for task in tasks:
+        assert "killed by signal 13" in get_exit(cluster, task["name"])["message"], task["name"]
+
+
+def test_pipeline_after_grep_is_harmless_only_with_sed_under_a_reaper(start_cluster, tmp_path, results):
     (tmp_path / "report.sh").write_text("cat > /dev/null; exit 1\n")
 
     def make_command(pattern, program_name, arguments):
         # The command ends once both stages have started, and they end after the next second.
-        list_stages = "for id in $(< /proc/$!/task/$!/children); do cat /proc/$id/comm; done"
-        wait_for_stages = f"until [[ $({list_stages}) == grep?{program_name} ]]; do sleep 0.02; done"
+        wait_for_stages = make_stage_wait_command(f"grep?{program_name}")
         log_filter = f"grep {pattern} | {program_name} {arguments} >&2"
         return f"echo a > out/x; exec 3> >({log_filter}); echo b >&3; {wait_for_stages}; ({AFTER_EXIT}) &"
 
@@ -65,7 +91,7 @@ def test_pipeline_after_grep_is_harmless_only_with_sed(start_cluster, tmp_path, 
         commands, {"exit-pipe": EXIT_PIPE_WRAPPER, "container": CONTAINER}
     )
     cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
-    assert read_tree(results) == {f"sed{suffix}/x": "a\n" for suffix in ("", "-exit-pipe", "-container")}
+    assert read_tree(results) == {f"sed{suffix}/x": "a\n" for suffix in ("-exit-pipe", "-container")}
     assert "exited with code 1" in get_exit(cluster, "report-container")["message"]
 
 
@@ -100,6 +126,26 @@ exit 1
     cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
     for task in tasks:
         assert "exited with code 1" in get_exit(cluster, task["name"])["message"], task["name"]
+
+
+def test_reaper_makes_a_constant_number_of_reads_per_failed_orphan(start_cluster, tmp_path, results):
+    orphan_count = 100
+    record_read_count = f"sed -n 's/^syscr: //p' /proc/$PPID/io >> {tmp_path}/read_counts"
+    # The reaper is stopped until all orphans are zombies, so its work does not depend on when each one exits.
+    command = f"""
+        echo a > out/x; mkfifo lines; exec 3<> lines; ids=
+        for index in $(seq {orphan_count}); do (read <&3; exit 1) & ids+=" $!"; done
+        (
+            {AFTER_EXIT}; kill -STOP $PPID
+            for id in $ids; do echo >&3; done
+            for id in $ids; do until [[ $(< /proc/$id/stat) == *') Z '* ]]; do sleep 0.02; done; done
+            {record_read_count}; kill -CONT $PPID
+            for id in $ids; do while [ -e /proc/$id ]; do sleep 0.02; done; done
+            {record_read_count}
+        ) &"""
+    run_tasks(start_cluster, results, make_tasks({"t": command}, wrapper=EXIT_PIPE_WRAPPER), exit_code=1)
+    first_count, last_count = map(int, (tmp_path / "read_counts").read_text().split())
+    assert last_count - first_count < 30 * orphan_count
 
 
 @pytest.mark.parametrize("background", ["wait", "kill"])

@@ -182,15 +182,19 @@ bool has_executed_program(long process) {
   return *next != '\0' && (parse_number(next) & kForkWithoutExecFlag) == 0;
 }
 
-void inspect_tree(long process, const Text& output_directory, bool reads_pipe, int depth, OrphanRecord& record) {
+// `depth` is 0 for the orphan itself. `reads_pipe` says whether the orphan has a pipe as its stdin.
+void inspect_program(long process, bool reads_pipe, int depth, OrphanRecord& record) {
   // The name is read last, because a subshell may execute grep meanwhile.
   const bool is_program = has_executed_program(process);
   Text name;
   load_file(append_process_directory(name, process).append_text("/comm"));
-  if (depth == 0) record.is_grep = is_grep(name);
   record.runs_grep |= reads_pipe && is_grep(name);
   const bool is_log_filter = is_grep(name) || (depth > 0 && (name.has_prefix("sed\n") || name.has_prefix("tee\n")));
   record.runs_other_program |= is_program && name.size > 0 && !is_log_filter;
+}
+
+void inspect_tree(long process, const Text& output_directory, bool reads_pipe, int depth, OrphanRecord& record) {
+  inspect_program(process, reads_pipe, depth, record);
   for (int descriptor = 1; descriptor <= kLastInspectedDescriptor; ++descriptor) {
     Text target;
     if (descriptor != 2) read_descriptor_target(process, descriptor, target);
@@ -240,6 +244,12 @@ class OrphanTable {
     });
   }
 
+  // A zombie still has the name of its last program.
+  void inspect_zombie(long process) {
+    Entry& entry = find_entry(process);
+    inspect_program(has_foreign_ids_ ? entry.proc_id : process, /*reads_pipe=*/false, 0, entry.record);
+  }
+
   // Kills the orphans, and then those that they leave. Returns the id of one, or 0 if it could kill none.
   long kill_processes() const {
     long killed_process = 0;
@@ -266,11 +276,16 @@ class OrphanTable {
  private:
   struct Entry {
     OrphanRecord record;  // Free if its `process` is 0.
+    long proc_id = 0;     // Its id in /proc, or 0 if no sample has included it.
     long stdin_pipe = 0;
     long stdout_pipe = 0;
   };
 
-  Entry& find_child(long child) { return find_entry(has_foreign_ids_ ? read_local_id(child) : child); }
+  Entry& find_child(long child) {
+    Entry& entry = find_entry(has_foreign_ids_ ? read_local_id(child) : child);
+    entry.proc_id = child;
+    return entry;
+  }
 
   // Adds the entry if necessary. In a full table it replaces the last one.
   Entry& find_entry(long process) {
@@ -334,8 +349,7 @@ void record_failed_orphans(OrphanTable& orphans, bool keeps_records, long comman
       orphans.inspect_processes();
       continue;
     }
-    // The zombie still has the name of its last program.
-    if (ended.si_code == CLD_EXITED && ended.si_status == 1) orphans.inspect_processes();
+    orphans.inspect_zombie(process);
     int status = 0;
     make_call(SYS_wait4, process, &status);
     OrphanRecord record = orphans.take_record(process);

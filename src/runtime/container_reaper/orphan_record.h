@@ -25,7 +25,6 @@ struct OrphanRecord {
   uint8_t writes_output = 0;       // One had a file of out/ open, other than as its stderr, or there is no /proc.
   uint8_t runs_grep = 0;           // One had executed grep, and the process had a pipe as its stdin.
   uint8_t runs_other_program = 0;  // One had executed a program other than grep, sed and tee.
-  uint8_t is_grep = 0;             // It has itself ended as grep, and not as a subshell that had more to do.
   // The rest is from the time of the command's exit.
   uint8_t was_exiting = 0;        // So it has not outlived the command.
   uint8_t feeds_unread_pipe = 0;  // Its stdout is a pipe that is neither a log nor, then or later, an orphan's stdin.
