@@ -13,8 +13,12 @@ update, and which programs a task runs cannot be seen without tracing it.
 
 A tester, which is a model, found that a running worker missed a switched link, because it resolved the paths only at its start. It now
 does so every 250 ms in a thread of its own, and reports a change. The jobs of its attempts then get both values, since a task may have
-started its program before the switch. Giving tasks the resolved paths instead would break them once the old version is deleted. A resume
-within those 250 ms still sees the earlier target; closing that gap would make each resume wait for every worker.
+started its program before the switch. Giving tasks the resolved paths instead would break them once the old version is deleted.
+
+Another tester (a model) resumed within those 250 ms, and kept the earlier program's results. Now the scheduler answers the client's
+request for the environment only after each connected worker has resolved its paths again (`CheckEnvironment`). By reasoning, a fixed delay or `inotify` would only
+narrow the gap, and the latter misses a change by another client of a network file system. That costs a round trip per resume, and up to 5 s for a worker that has just
+been paused or whose search path hangs. After those 5 s, its last report counts.
 
 That check at first reported every difference, so a tester, which is a model, outdated a whole job by removing an unused directory for 1 s.
 The next rule reported only a replaced real path. Another tester (a model) showed that it recorded the result of a fallback program for the

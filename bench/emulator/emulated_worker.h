@@ -56,6 +56,9 @@ class EmulatedWorker {
   void apply_effect(const worker::DeleteReplicas& effect);
   void apply_effect(const worker::RemoveJobDirectory& effect);
   void apply_effect(const worker::ScanDisk&);
+  void apply_effect(const worker::CheckEnvironment& effect) {
+    deliver_event(worker::EnvironmentChanged{.check_index = effect.check_index});
+  }
   void apply_effect(const worker::Log& effect);
   void apply_effect(const worker::Exit&);
   void apply_effect(const worker::SetLease& effect);

@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "base/removal_count.h"
 #include "base/shortage.h"
-#include "runtime/environment_monitor.h"
 #include "runtime/machine_limits.h"
 #include "worker/context.h"
 
@@ -74,7 +73,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
                          FileDescriptor(::open(worker_directory.c_str(), O_RDONLY | O_CLOEXEC)), replicas.skips_sync()),
       runner_(launcher, disturbance_check_, worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
-      environment_monitor_(start_environment_monitor(loop, config.environment)),
+      environment_monitor_(loop, config.environment),
       monitor_(loop, launcher, store.get_free_space(), config.disk_limit_bytes, [this] { run_periodic_work(); }) {
   store.set_disk_limit(config.disk_limit_bytes);
 }

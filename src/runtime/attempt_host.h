@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "runtime/environment_monitor.h"
 #include "runtime/event_loop.h"
 #include "runtime/put_socket.h"
 #include "runtime/replica_host.h"
@@ -33,6 +34,7 @@ class AttemptHost {
   void apply_effect(const RemoveSandbox& effect);
   void apply_effect(const RemoveJobDirectory& effect);
   void apply_effect(const ScanDisk& effect);
+  void apply_effect(const CheckEnvironment& effect) { environment_monitor_.request_check(effect.check_index); }
 
   // To be called after SIGIO.
   void handle_lease_breaks();
@@ -79,7 +81,7 @@ class AttemptHost {
   DisturbanceCheck disturbance_check_;
   TaskRunner runner_;
   PutServer put_server_;
-  std::jthread environment_monitor_;
+  EnvironmentMonitor environment_monitor_;
   UsageMonitor monitor_;
 };
 

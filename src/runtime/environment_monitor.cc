@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "base/file.h"
-#include "base/sleep.h"
 #include "protocol/environment.h"
 
 namespace handoff::worker {
@@ -94,17 +93,32 @@ bool update_directories(std::vector<SearchDirectory>& directories) {
 
 }  // namespace
 
-std::jthread start_environment_monitor(EventLoop& loop, std::string environment) {
-  return std::jthread([&loop, environment = std::move(environment)](const std::stop_token& stop_token) mutable {
-    constexpr TimeUs kIntervalUs = 250 * kMillisecond;
-    std::vector<SearchDirectory> directories = list_search_directories();
-    // The first comparison covers the time since `environment` was hashed.
-    for (bool has_changed = true;; has_changed = update_directories(directories)) {
-      const std::string present = has_changed ? EnvironmentDigests::hash_own_environment().format_text() : environment;
-      if (std::exchange(environment, present) != present) loop.post_event(EnvironmentChanged{present});
-      if (!sleep_unless_stopped(stop_token, kIntervalUs)) return;
-    }
-  });
+EnvironmentMonitor::EnvironmentMonitor(EventLoop& loop, std::string environment)
+    : thread_([this, &loop, environment = std::move(environment)](const std::stop_token& stop_token) {
+        watch_directories(stop_token, loop, environment);
+      }) {}
+
+void EnvironmentMonitor::request_check(uint64_t check_index) {
+  const std::scoped_lock lock(mutex_);
+  check_index_ = check_index;
+  check_requested_.notify_one();
+}
+
+void EnvironmentMonitor::watch_directories(const std::stop_token& stop_token, EventLoop& loop,
+                                           std::string environment) {
+  constexpr auto kInterval = std::chrono::milliseconds(250);
+  std::vector<SearchDirectory> directories = list_search_directories();
+  uint64_t check_index = 0;
+  // The first comparison covers the time since `environment` was hashed.
+  for (bool has_changed = true;; has_changed = update_directories(directories)) {
+    const std::string present = has_changed ? EnvironmentDigests::hash_own_environment().format_text() : environment;
+    if (std::exchange(environment, present) != present || check_index != 0)
+      loop.post_event(EnvironmentChanged{present, check_index});
+    std::unique_lock lock(mutex_);
+    check_requested_.wait_for(lock, stop_token, kInterval, [this] { return check_index_ != 0; });
+    if (stop_token.stop_requested()) return;
+    check_index = std::exchange(check_index_, 0);
+  }
 }
 
 }  // namespace handoff::worker

@@ -53,6 +53,7 @@ void Scheduler::handle_disconnect(ConnectionId connection) {
 
 Effects Scheduler::take_effects() {
   requests_->answer_pending_submits();
+  requests_->answer_environment_requests();
   requests_->answer_pending_requests(core_->finish_turn());
   Effects effects = core_->take_effects();
   bytes_since_snapshot_ += effects.journal_batch.size();

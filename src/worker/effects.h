@@ -156,6 +156,11 @@ struct RemoveJobDirectory {
 // Lists the replicas on disk. Answer: DiskScanned.
 struct ScanDisk {};
 
+// Resolves the search paths now. Answer: EnvironmentChanged.
+struct CheckEnvironment {
+  uint64_t check_index = 0;
+};
+
 // For the operator.
 struct Log {
   std::string line;
@@ -170,6 +175,6 @@ struct Exit {
 using Effect = std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt,
                             KillAttempt, GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload,
                             SyncReplica, VerifyReplica, DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit,
-                            OfferSources, RenameReplica, JoinSwarm, StartProbe>;
+                            OfferSources, RenameReplica, JoinSwarm, StartProbe, CheckEnvironment>;
 
 }  // namespace handoff::worker

@@ -175,6 +175,7 @@ struct StatisticsUpdated {
 // Optional. Replaces Config.environment.
 struct EnvironmentChanged {
   std::string environment;
+  uint64_t check_index = 0;  // Of the CheckEnvironment that it answers, if any.
 };
 
 // Optional. A periodic sync of a small file has started or returned.

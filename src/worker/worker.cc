@@ -71,8 +71,11 @@ std::vector<Effect> Worker::take_effects(TimeUs now_us) {
     remove_job_directories();
     // Until now, each Hello has had the earlier environment, which running attempts may have used.
     if (session_state_ == SessionState::kReady && unreported_environment_) {
-      context_.config.environment = *std::exchange(unreported_environment_, std::nullopt);
-      context_.add_report()->mutable_environment_changed()->set_environment(context_.config.environment);
+      context_.config.environment = std::move(unreported_environment_->environment);
+      pb::EnvironmentChanged& report = *context_.add_report()->mutable_environment_changed();
+      report.set_environment(context_.config.environment);
+      report.set_check_index(unreported_environment_->check_index);
+      unreported_environment_.reset();
     }
     send_frame();
   }
@@ -163,6 +166,9 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
     }
     case pb::SchedulerMessage::kProbe:
       context_.effects.emplace_back(StartProbe{message.probe()});
+      return;
+    case pb::SchedulerMessage::kCheckEnvironment:
+      context_.effects.emplace_back(CheckEnvironment{message.check_environment().check_index()});
       return;
     case pb::SchedulerMessage::kSyncReplica:
       return replicas_.handle_sync_request(from_proto(message.sync_replica().id()));
@@ -282,7 +288,10 @@ void Worker::start_drain(TimeUs timeout_us, const std::string& reason) {
   report_drain();
 }
 
-void Worker::dispatch_event(EnvironmentChanged event) { unreported_environment_ = std::move(event.environment); }
+void Worker::dispatch_event(EnvironmentChanged event) {
+  if (event.check_index == 0 && unreported_environment_) event.check_index = unreported_environment_->check_index;
+  unreported_environment_ = std::move(event);
+}
 
 void Worker::report_drain() {
   const TimeUs remaining_us = std::max<TimeUs>(0, drain_kill_us_ - context_.now_us);

@@ -107,7 +107,7 @@ class Worker {
   SetLease applied_lease_;
   bool is_cleaning_ = false;  // The cleanup of the last Welcome is incomplete.
 
-  std::optional<std::string> unreported_environment_;
+  std::optional<EnvironmentChanged> unreported_environment_;
   StatisticsUpdated statistics_;
   TimeUs disk_probe_start_us_ = kNever;  // Of the probe that has not returned.
   uint64_t file_system_capacity_bytes_ = UINT64_MAX;

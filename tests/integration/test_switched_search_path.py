@@ -42,6 +42,24 @@ def test_resume_notices_a_switched_link(start_cluster, tmp_path, results, is_tas
     assert read_tree(results) == {"call/x": "2\n"}
 
 
+def test_immediate_resume_notices_a_switched_link(start_cluster, tmp_path, results):
+    def switch_link(version):
+        install_program(tmp_path / version)
+        (tmp_path / "next").symlink_to(version)
+        (tmp_path / "next").rename(tmp_path / "current")
+
+    switch_link("0")
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["env", f"PATH={tmp_path}/current:{os.environ['PATH']}"]
+    cluster.start_worker()
+    job = cluster.write_job(make_tasks({"call": "genotyper > out/x"}))
+    cluster.run("run", job, "--results", results)
+    for version in "12345":
+        switch_link(version)
+        cluster.run("run", job, "--results", results, "--resume", "--rerun-env", "PATH")
+        assert read_tree(results) == {"call/x": f"{version}\n"}
+
+
 def test_missing_directory_outdates_no_result(start_cluster, tmp_path, results):
     (tmp_path / "unused").mkdir()
     cluster = start_cluster(worker_count=0)

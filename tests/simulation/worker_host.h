@@ -56,6 +56,7 @@ class WorkerHost {
   void run_effect(const worker::SaveIdentity& effect);
   void run_effect(const worker::SetLease& effect);
   void run_effect(const worker::StartProbe& effect);
+  void run_effect(const worker::CheckEnvironment&) {}  // No simulated client requests the environment.
   void run_effect(const worker::Log& effect);
   void run_effect(const worker::Exit& effect);
 

@@ -66,6 +66,17 @@ void RequestHandler::answer_pending_submits() {
   }
 }
 
+void RequestHandler::answer_environment_requests() {
+  absl::erase_if(environment_requests_, [&](const auto& entry) {
+    const auto& [connection, pending] = entry;
+    if (view_.get_time() < pending.deadline && !core_.is_environment_check_complete(pending.check_index)) return false;
+    pb::ClientReply reply;
+    answer_query(core_, pending.request, &reply);
+    core_.send_reply(connection, reply);
+    return true;
+  });
+}
+
 void RequestHandler::answer_submit(PendingSubmit submit) {
   pb::ClientReply reply;
   if (const absl::StatusOr<JobId> id = core_.submit_job(submit.token, std::move(submit.job)); !id.ok()) {
@@ -99,6 +110,11 @@ void RequestHandler::handle_request(ConnectionId connection, const pb::ClientReq
     if (request.has_upload()) core_.request_uploads(connection, request.upload(), &reply);
     if (const Job* job = find_requested_job(view_, id, &reply))
       *reply.mutable_job_status() = build_job_status(core_, *job);
+  } else if (request.has_environment()) {
+    // For a worker whose search path is on a hung file system. A client waits at least 10 s for the reply.
+    constexpr TimeUs kCheckTimeoutUs = 5 * kSecond;
+    environment_requests_[connection] = {request, core_.start_environment_check(), view_.get_time() + kCheckTimeoutUs};
+    return;
   } else if (request.has_drain_worker()) {
     handle_drain(request.drain_worker(), &reply);
   } else {
@@ -148,6 +164,7 @@ void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::Cli
 
 void RequestHandler::handle_disconnect(ConnectionId connection) {
   remove_pending_request(connection);
+  environment_requests_.erase(connection);
   const auto submit = std::ranges::find(pending_submits_, connection, &PendingSubmit::connection);
   if (submit == pending_submits_.end()) return;
   core_.abandon_submit(submit->token);

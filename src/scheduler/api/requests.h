@@ -14,6 +14,7 @@ class RequestHandler {
   void handle_request(ConnectionId connection, const pb::ClientRequest& request);
   void handle_disconnect(ConnectionId connection);
   void answer_pending_submits();
+  void answer_environment_requests();
   // Replies to the waiting requests whose job has changed or whose time has come.
   void answer_pending_requests(const absl::btree_set<JobId>& changed_jobs);
 
@@ -36,6 +37,13 @@ class RequestHandler {
     TimeUs next_check_at = 0;
   };
 
+  // It waits until the workers have resolved their search paths again.
+  struct PendingEnvironmentRequest {
+    pb::ClientRequest request;
+    uint64_t check_index = 0;
+    TimeUs deadline = 0;
+  };
+
   bool is_submit_due(PendingSubmit& submit) const;
   void answer_submit(PendingSubmit submit);
   void add_pending_request(ConnectionId connection, const pb::ClientRequest& request);
@@ -47,6 +55,7 @@ class RequestHandler {
   Core& core_;
   const CoreView view_;
   std::deque<PendingSubmit> pending_submits_;
+  absl::btree_map<ConnectionId, PendingEnvironmentRequest> environment_requests_;
   absl::flat_hash_map<ConnectionId, PendingRequest> pending_requests_;
   absl::btree_set<std::pair<JobId, ConnectionId>> requests_by_job_;
   absl::btree_set<std::pair<TimeUs, ConnectionId>> requests_by_time_;

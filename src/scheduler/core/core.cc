@@ -59,7 +59,7 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
                                   static_cast<TimeUs>(probe.duration_us())});
     }
     case pb::WorkerMessage::kEnvironmentChanged:
-      return change_environment(state, worker, message.environment_changed().environment());
+      return change_environment(state, worker, message.environment_changed());
     case pb::WorkerMessage::kDigestResult:
       return handle_digest_result(state, worker, message.digest_result());
     case pb::WorkerMessage::kDrainRequest:
@@ -209,6 +209,12 @@ void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects(
 absl::StatusOr<JobId> Core::submit_job(const std::string& token, std::shared_ptr<Job> job) {
   HANDOFF_CHECK(can_submit_job(token, *job), "awaited_worker_count={}", state_.awaited_worker_count);
   return accept_job(state_, token, std::move(job));
+}
+
+uint64_t Core::start_environment_check() { return handoff::start_environment_check(state_); }
+
+bool Core::is_environment_check_complete(uint64_t check_index) const {
+  return handoff::is_environment_check_complete(state_, check_index);
 }
 
 void Core::cancel_job(JobId id) {

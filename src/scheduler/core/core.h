@@ -35,6 +35,9 @@ class Core {
   // Requires can_submit_job.
   absl::StatusOr<JobId> submit_job(const std::string& token, std::shared_ptr<Job> job);
   void abandon_submit(const std::string& token);
+  // See worker_environment.h for these two.
+  uint64_t start_environment_check();
+  bool is_environment_check_complete(uint64_t check_index) const;
   void cancel_job(JobId id);
   void drain_worker(WorkerIndex worker, std::optional<uint64_t> kill_after_ms);
   void request_uploads(ConnectionId connection, const pb::UploadRequest& request, pb::ClientReply* reply);

@@ -78,6 +78,12 @@ struct Absence {
   std::vector<Key> replicas;  // Sorted. Complete unless `inventory_at` is 0.
 };
 
+// A worker has yet to answer a CheckEnvironment.
+struct AwaitedEnvironment {
+  uint64_t session_epoch = 0;  // The message is lost with that session.
+  uint64_t check_index = 0;    // The first one without an answer.
+};
+
 struct State {
   SchedulerOptions options;
   TimeUs now = 0;
@@ -109,6 +115,8 @@ struct State {
   absl::btree_set<Key> saving_tasks;  // Without the uploads that have no copy yet.
   absl::btree_set<JobId> uploading_jobs;
   absl::btree_set<JobId> held_jobs;
+  uint64_t environment_check_index = 0;  // Of the last CheckEnvironment.
+  absl::btree_map<WorkerIndex, AwaitedEnvironment> awaited_environments;
   absl::btree_map<JobId, TimeUs> holder_deadlines;        // Of the jobs with Job::awaits_holders.
   absl::btree_set<std::pair<TimeUs, Key>> delayed_tasks;  // By the end of their retry_delay.
   absl::btree_map<Key, TimeUs> missing_objects;           // Lost and impossible to recompute, with the end of the wait.

@@ -95,10 +95,11 @@ class WorkerTest : public testing::Test {
   // Effects are PascalCase with their sandbox or objects, and messages are snake_case. Omits Log.
   Lines take_effects() {
     static constexpr const char* kNames[] = {
-        "Connect",       "Disconnect",  "SendFrame",     "SaveIdentity",   "SetLease",           "PrepareAttempt",
-        "StartAttempt",  "KillAttempt", "GrantDisk",     "AcknowledgePut", "CollectOutputs",     "RemoveSandbox",
-        "StartDownload", "SyncReplica", "VerifyReplica", "DeleteReplicas", "RemoveJobDirectory", "ScanDisk",
-        "Log",           "Exit",        "OfferSources",  "RenameReplica",  "JoinSwarm",          "StartProbe"};
+        "Connect",        "Disconnect",         "SendFrame",     "SaveIdentity", "SetLease",
+        "PrepareAttempt", "StartAttempt",       "KillAttempt",   "GrantDisk",    "AcknowledgePut",
+        "CollectOutputs", "RemoveSandbox",      "StartDownload", "SyncReplica",  "VerifyReplica",
+        "DeleteReplicas", "RemoveJobDirectory", "ScanDisk",      "Log",          "Exit",
+        "OfferSources",   "RenameReplica",      "JoinSwarm",     "StartProbe",   "CheckEnvironment"};
     static_assert(std::size(kNames) == std::variant_size_v<Effect>);
     Lines lines;
     for (const Effect& effect : worker_->take_effects(now_us_)) {
