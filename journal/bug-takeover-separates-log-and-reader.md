@@ -18,5 +18,10 @@ readers, although a reader that runs can finish on the held log before the rerun
 
 **Cost.** In those cases, no descendant of that task is adopted. A loss after the takeover still follows the rules within a job.
 
-**Open.** `takeover_separates_log_above_never_task`: above an adopted `never` task, the log and its reader can still differ. A fix has to
-rerun only the log's readers, after the rerun of the adopted task. That was not tried.
+**Third attempt.** Above an adopted `never` task, the log and its reader still differed. Such a takeover now sets
+`TakeoverRecord.reruns_log_readers`. In that job, a rerun that changes a log with readers rolls those back and delivers the task's results
+again, while the consumers of its other outputs stay. The flag covers the whole job, because a reader that reruns needs the logs of other adopted
+tasks too. Refusing the resume was rejected by reasoning: the only way on would be a `cancel`, which deletes the `never` output.
+
+That job's log readers also rerun after a lost worker. By reasoning, if a finished `never` task descends from such a reader, the job can fail as in
+[any such rollback](bug-takeover-rolls-back-never-task.md), instead of keeping a result of the earlier log.

@@ -70,3 +70,35 @@ def test_edited_log_reader_keeps_the_output_of_a_never_descendant(cluster, resul
     resume(cluster, write_job("true", "false"), results, exit_code=1)
     resume(cluster, write_job(": edited", "true"), results)
     assert read_tree(results)["call/x"] == "1.1\n"
+
+
+@pytest.mark.parametrize("change", ["deleted-log", "deleted-unread-log", "edited-reader"])
+def test_logs_and_their_reader_agree_above_an_adopted_never_task(cluster, results, change):
+    is_log_deleted = change != "edited-reader"
+
+    def write_job(report_prefix, call_prefix):
+        command = f"echo {NONCE} > out/x; echo {NONCE} >&2"
+        logs = ["align/stderr.log", "trim/stderr.log"]
+        return cluster.write_job(
+            [
+                {"name": "campaign", "hold_on_failure": "5m"},
+                make_task("align", command, is_result=is_log_deleted, keep_logs=True, rerun="equivalent"),
+                make_task("trim", command, keep_logs=True, rerun="equivalent"),
+                make_task("report", f"{report_prefix}; cat in/{logs[0]} in/{logs[1]} > out/x", logs),
+                make_copy("summary", "report/x"),
+                make_task("acquire", f"echo {NONCE} > out/x", ["align/x"], is_result=False, rerun="never"),
+                make_copy("call", "acquire/x", call_prefix),
+            ]
+        )
+
+    resume(cluster, write_job("true", "false"), results, exit_code=1)
+    if is_log_deleted:
+        (results / "align" / ("stderr.log" if change == "deleted-log" else "stdout.log")).unlink()
+    job = write_job("true" if is_log_deleted else ": edited", "true")
+    resume(cluster, job, results)
+    tree = read_tree(results)
+    assert tree["summary/x"] == tree["report/x"] == tree["align/stderr.log"] + tree["trim/stderr.log"]
+    if is_log_deleted:
+        assert tree["align/x"] == tree["align/stderr.log"]
+    assert tree["call/x"] == "1.1\n", "the never task is adopted"
+    check_nothing_remains(cluster, job, results)

@@ -76,6 +76,13 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
   return rows;
 }
 
+// Whether `output` is a log whose readers rerun after it has changed, even if its task has rerun=equivalent.
+bool reruns_log_readers(const Job& job, ObjectIndex output) {
+  const TaskIndex task = job.graph->get_producer(output);
+  return job.journaled.takeover.reruns_log_readers() && !job.graph->get_consumers(output).empty() &&
+         output >= job.graph->get_first_output(task) + job.graph->get_declared_output_count(task);
+}
+
 void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry& worker, uint32_t attempt) {
   const Key key = job.get_key(output);
   const ReplicaState replica_state = worker.get_replica_state(key);
@@ -125,17 +132,19 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   // What descends from a changed output stays newer, even if it keeps its commit or its bytes, as an index may.
   for (const ObjectIndex output : changed_outputs)
     outputs[output - job.graph->get_first_output(task)].modified_at_ns = job.get_object_row(output).modified_at_ns;
+  const bool rolls_back_log_readers =
+      std::ranges::any_of(changed_outputs, [&](ObjectIndex output) { return reruns_log_readers(job, output); });
   // Like any consumer, the collector gets all results from one attempt, so it keeps only a complete set.
-  const bool keeps_results = keeps_consumers && std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) {
-                               return job.is_pending_result(output);
-                             });
+  const bool keeps_results =
+      keeps_consumers && !rolls_back_log_readers &&
+      std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) { return job.is_pending_result(output); });
   for (const ObjectIndex output : changed_outputs) {
     if (!keeps_results && job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
     for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-      roll_back_consumer(state, job, consumer, output, keeps_consumers);
+      roll_back_consumer(state, job, consumer, output, keeps_consumers && !reruns_log_readers(job, output));
     }
   }
-  if (is_equivalent && row.is_stale && row.rerun_count > 0) {
+  if (is_equivalent && (row.is_stale || rolls_back_log_readers) && row.rerun_count > 0) {
     // An earlier rerun may have kept the delivered results, so even an unchanged output may differ from them.
     for (const ObjectIndex output : job.get_outputs(task)) {
       if (job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
@@ -143,12 +152,14 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   }
   if (!changed_outputs.empty()) {
     uint8_t& rollback_count = job.tasks[task].rollback_count;
-    if (!is_equivalent && !row.is_stale && rollback_count < UINT8_MAX) ++rollback_count;
+    if ((!is_equivalent || rolls_back_log_readers) && !row.is_stale && rollback_count < UINT8_MAX) ++rollback_count;
     invalidate_sent_digests(job, task);
     add_job_event(state, job, "output_changed", task,
                   fmt::format("attempt {} changed {} outputs, such as {}; committed consumers {}", row.attempt_count,
                               changed_outputs.size(), job.graph->get_object_name(changed_outputs.front()),
-                              keeps_consumers ? "stay (rerun=equivalent)" : "rerun"));
+                              !keeps_consumers         ? "rerun"
+                              : rolls_back_log_readers ? "stay (rerun=equivalent), except for the readers of a log"
+                                                       : "stay (rerun=equivalent)"));
   }
 
   row.state = job.can_rerun(task) && !report.is_syncing() ? TaskState::kDone : TaskState::kSaving;

@@ -47,15 +47,18 @@ class SourceFinder {
   SourceFinder(State& state, Job& job, const Job& held_job)
       : state_(state), job_(job), held_job_(held_job), sources_(job.tasks.size(), kNone) {}
 
-  std::vector<TaskIndex> find_sources() && {
+  std::vector<TaskIndex> find_sources() {
     match_fingerprints();
     do {
       for (const TaskIndex task : job_.graph->get_topological_order()) {
         if (sources_[task] != kNone && !has_same_inputs(task)) sources_[task] = kNone;
       }
     } while (exclude_lost_irreplaceable_tasks() || exclude_unadmitted_tasks());
-    return std::move(sources_);
+    return sources_;
   }
+
+  // Whether find_sources has adopted a task although would_separate_log_readers holds for its certain rerun.
+  bool must_rerun_log_readers() const { return must_rerun_log_readers_; }
 
  private:
   void match_fingerprints() {
@@ -213,6 +216,7 @@ class SourceFinder {
     std::vector<int64_t> task_bytes(order.size());         // Its stored outputs that such tasks read.
     uint32_t front_rank = kNone;
     bool has_excluded = false;
+    must_rerun_log_readers_ = false;
     for (const TaskIndex task : order | std::views::reverse) {
       if (job_.is_upload(task)) continue;
       const TaskIndex source = sources_[task];
@@ -232,10 +236,12 @@ class SourceFinder {
       }
       if (will_run[task]) front_rank = job_.get_rank(task);
       if (source == kNone) continue;
+      const bool separates_readers = will_run[task] && would_separate_log_readers(task, is_delivered, will_run);
       if (has_never_descendant[task] || !job_.can_rerun(task)) {
+        must_rerun_log_readers_ |= separates_readers;
         for (const ObjectIndex input : job_.graph->get_inputs(task))
           has_never_descendant[job_.graph->get_producer(input)] = true;
-      } else if (will_run[task] && would_separate_log_readers(task, is_delivered, will_run)) {
+      } else if (separates_readers) {
         sources_[task] = kNone;
         has_excluded = true;
       }
@@ -262,6 +268,7 @@ class SourceFinder {
   Job& job_;
   const Job& held_job_;
   std::vector<TaskIndex> sources_;
+  bool must_rerun_log_readers_ = false;
 };
 
 // Keeps `outputs` newer than the inputs of `task`, if a file among those has been touched since `source` ran.
@@ -409,7 +416,8 @@ bool awaits_held_copies(const State& state, const Job& job) {
 }
 
 void take_over_job(State& state, Job& job, const Job& held_job) {
-  const std::vector<TaskIndex> sources = SourceFinder(state, job, held_job).find_sources();
+  SourceFinder finder(state, job, held_job);
+  const std::vector<TaskIndex> sources = finder.find_sources();
   const absl::btree_map<ObjectIndex, ObjectIndex> objects = map_objects(job, held_job, sources);
   const size_t task_count = sources.size() - std::ranges::count(sources, kNone);
   commit_record(state, [&](pb::JournalRecord& record) {
@@ -417,6 +425,7 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
     takeover.set_job(job.get_id());
     takeover.set_held_job(held_job.get_id());
     takeover.set_task_count(task_count);
+    takeover.set_reruns_log_readers(finder.must_rerun_log_readers());
     for (const auto& [held_object, object] : objects) {
       takeover.add_held_objects(held_object);
       takeover.add_objects(object);
