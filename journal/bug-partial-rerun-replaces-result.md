@@ -21,3 +21,7 @@
   of a cohort, in which a new sample may fail. So they require only the optional inputs that depend on a running task behind an optional
   input of a protected task. `tests/integration/test_resume_partial_siblings.py` has both cases. The protected tasks count together, so
   with several kept results an input can be required that only another report's result has.
+- **Shared ancestors:** That rule first took every ancestor of an optional input for a part of its sample. A third tester (a model) showed that
+  a shared index then made the optional inputs of a new batch required. Now only an ancestor that leads to one optional input counts.
+- **Open:** `partial_result_meets_sibling_of_two_steps`. A task that leads to two gathered steps of one sample has the same edges as an
+  index of two samples, and a task of JSON Lines has no row. That job exits with code 1, and its partial results are never current.

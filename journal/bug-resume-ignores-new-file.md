@@ -45,3 +45,18 @@ names is now protected from an overwrite like one that a cell names.
 | `named_results_directory_needs_choice` | The tasks may read any file of a directory that they get, so the refusal is the safe answer |
 | `attach_ignores_env_file_that_appears` | The client cannot tell a file that a script reads from a log or cache that the running job has just created. Asking refused existing tests of such jobs |
 | `resume_ignores_redirected_file_that_appears` | Likewise for a path that some command redirects to, which is nearly always written by the job |
+| `resume_ignores_command_file_that_appears` | See the undo below |
+| `accepted_download_hides_later_change` | `--ignore-env` is the only way to keep a result after its file has appeared, and it is permanent; the message says so. By reasoning, a choice for one appearance needs a new kind of record, and would ask twice about each log. It was not tried |
+
+**Undone for commands.** A third tester (a model) showed that an absent path in a command is mostly a destination. A job with
+`-o /logs/SAMPLE.log` in 2,000 commands needed a choice with 173 KB of names, a temporary file made an attach fail, and 100,000 tasks
+wrote a manifest of 18.8 MB. The exemptions for `>`, `tee` and `touch` cannot cover the options of every tool. Such a path now
+counts only if it is a result of the job or has a record already. `tests/integration/test_resume_destinations.py` covers that.
+
+**Further faults** that this tester found. `test_resume_returning_files.py` covers the first two.
+
+| Fault | Fix |
+|---|---|
+| What a later job made from a result that lacked its file stayed current under `--only` | That job gets a `supplied` line for the tasks of a job with `missing` lines |
+| An archived result got no `missing` line | It gets one like any file |
+| An ancestor that names a result reran without end if a step in between did not name it | Every ancestor is exempt. Two steps that name each other's results still outdate each other after `--rerun-env` |

@@ -37,3 +37,6 @@ A job that names a directory of results now reads those that it replaces, and a 
 **Open.** `upgrade_refuses_edit_of_named_result`. Release 0.4.0 recorded no destination, and a fingerprint does not tell which part of a
 task has changed. So the manifest is the same whether the cell was there from the start or now gives the task its only input. Letting
 `--ignore-env` lift the refusal was rejected by reasoning: that option is remembered and stays in scripts, so it would permit the loss later.
+
+**A descendant's command.** A tester (a model) showed the same refusal after an upgrade for a report whose command has always named the result.
+A descendant gets the new result anyway, so its command no longer protects an intact one. `tests/integration/test_resume_destinations.py` has both sides.

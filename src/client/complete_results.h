@@ -11,7 +11,7 @@ namespace handoff {
 
 // Returns `graph`, in which some tasks require their optional inputs: the producer of each intact result that the job
 // writes again or reads, and its ancestors. The other ancestors of its readers require only those that depend on a
-// task that the result was made with. `graph` has the tasks and inputs of the plan's graph.
+// task of one of the result's samples. `graph` has the tasks and inputs of the plan's graph.
 absl::StatusOr<std::shared_ptr<const JobGraph>> protect_complete_results(std::shared_ptr<const JobGraph> graph,
                                                                          const ResumePlan& plan);
 

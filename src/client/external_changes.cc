@@ -5,9 +5,10 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <ranges>
 #include <set>
 
+#include "client/ancestry.h"
+#include "client/named_paths.h"
 #include "client/named_results.h"
 #include "job/external_inputs.h"
 #include "job/path_probe.h"
@@ -20,27 +21,6 @@ namespace {
 // The revision of a path that had no data at its last record. Any other unrecorded change takes precedence.
 constexpr uint64_t kAppearanceRevision = UINT64_MAX - 1;
 
-class NamedPaths {
- public:
-  explicit NamedPaths(const JobGraph& graph) : graph_(graph) {}
-
-  // Calls function(variable, path, is_column), as in ExternalChange, for each absolute path that `task` gets.
-  void for_each_path(TaskIndex task, absl::FunctionRef<void(std::string_view, std::string_view, bool)> function) {
-    graph_.for_each_column(task, [&](std::string_view name, std::string_view value) {
-      if (value.starts_with('/')) function(name, value, true);
-    });
-    for_each_environment_path(graph_.get_environment_list(task),
-                              [&](std::string_view name, std::string_view path) { function(name, path, false); });
-    const auto [entry, is_new] = command_paths_.try_emplace(graph_.get_data().get_template(task).arguments);
-    if (is_new) entry->second = list_command_paths(graph_.get_argument_list(task));
-    for (const std::string_view path : entry->second) function(path, path, false);
-  }
-
- private:
-  const JobGraph& graph_;
-  absl::flat_hash_map<StringId, std::set<std::string_view>> command_paths_;  // By TaskTemplate::arguments.
-};
-
 class OwnChangeFinder {
  public:
   OwnChangeFinder(const JobGraph& graph, const ExternalRevisions& revisions, const VariableChoices& choices,
@@ -50,7 +30,8 @@ class OwnChangeFinder {
         choices_(choices),
         has_spelling_change_(
             std::ranges::any_of(revisions, [](const auto& entry) { return !entry.first.starts_with('/'); })),
-        named_paths_(graph) {
+        named_paths_(graph),
+        ancestry_(graph) {
     std::vector<std::string> changed_paths;
     for (const ExternalFileRecord& file : graph.get_data().external_files) {
       const std::string_view path = graph.get_data().get_string(file.path);
@@ -64,7 +45,7 @@ class OwnChangeFinder {
     producers_ = find_result_producers(graph, changed_paths, results_directory);
   }
 
-  // Returns the latest change of what `task` itself gets. Requires an earlier call for each of its consumers.
+  // Returns the latest change of what `task` itself gets.
   ExternalChange find_change(TaskIndex task) {
     ExternalChange latest;
     named_paths_.for_each_path(task, [&](std::string_view variable, std::string_view path, bool is_column) {
@@ -105,15 +86,7 @@ class OwnChangeFinder {
     const auto entry = producers_.find(absl::string_view(path.data(), path.size()));
     if (entry == producers_.end()) return false;
     const TaskIndex producer = entry->second;
-    const auto leads_to_result = [&](TaskIndex other) {
-      return other == producer || ancestors_.contains({other, path});
-    };
-    if (task == producer || std::ranges::any_of(graph_.get_outputs(task), [&](ObjectIndex output) {
-          return std::ranges::any_of(graph_.get_consumers(output), leads_to_result);
-        })) {
-      ancestors_.insert({task, path});
-      return true;
-    }
+    if (task == producer || ancestry_.is_ancestor(task, producer)) return true;
     // The other steps of the producer's row get its columns by default.
     if (!is_column || (!get_revision(path).is_first_delivery && !is_directory(path))) return false;
     bool is_shared = false;
@@ -162,16 +135,16 @@ class OwnChangeFinder {
   std::set<std::string_view> oversized_paths_;
   std::set<std::string_view> unresponsive_paths_;
   NamedPaths named_paths_;
+  const Ancestry ancestry_;
   absl::flat_hash_map<std::string, TaskIndex> producers_;  // Of the changed paths that are results.
-  // The tasks that get such a path and lead to its producer through other tasks that do.
-  std::set<std::pair<TaskIndex, std::string_view>> ancestors_;
 };
 
 void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::string, ExternalFileState>& states,
                          ExternalRevisions* revisions) {
   for (const pb::ExternalFile& file : graph.list_external_files()) {
     const auto entry = states.find(file.path());
-    if (entry != states.end() && !entry->second.matches(ExternalFileState::from_proto(file)))
+    if (entry != states.end() && entry->second.size_bytes != kAbsentCommandPath &&
+        !entry->second.matches(ExternalFileState::from_proto(file)))
       (*revisions)[file.path()] = {entry->second.is_absent() ? kAppearanceRevision : UINT64_MAX,
                                    entry->second.size_bytes == kUndeliveredResult};
   }
@@ -240,7 +213,7 @@ ExternalRevisions find_external_revisions(const JobGraph& graph, const MissingFi
   ExternalRevisions revisions;
   for (const pb::ExternalFile& file : graph.list_external_files()) {
     if (missing.paths.contains(file.path()) && !ExternalFileState{}.matches(ExternalFileState::from_proto(file)))
-      revisions[file.path()] = {kAppearanceRevision};
+      revisions[file.path()] = {.revision = kAppearanceRevision, .is_first_delivery = true};
   }
   return revisions;
 }
@@ -266,12 +239,9 @@ ExternalChanges::ExternalChanges(const JobGraph& graph, const ExternalRevisions&
   if (revisions.empty()) return;
   OwnChangeFinder finder(graph, revisions, choices, results_directory);
   latest_changes_.resize(graph.get_task_count());
-  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
-    const ExternalChange change = finder.find_change(task);
-    if (fingerprints.empty() || fingerprints.contains(graph.get_fingerprint(task))) latest_changes_[task] = change;
-  }
   for (const TaskIndex task : graph.get_topological_order()) {
     ExternalChange& latest = latest_changes_[task];
+    if (fingerprints.empty() || fingerprints.contains(graph.get_fingerprint(task))) latest = finder.find_change(task);
     for (const ObjectIndex input : graph.get_inputs(task)) {
       const ExternalChange& inherited = latest_changes_[graph.get_producer(input)];
       if (inherited.revision > latest.revision) latest = inherited;

@@ -34,7 +34,7 @@ std::string format_choice_name(std::string_view variable);
 
 struct ExternalRevision {
   uint64_t revision = 0;           // As in ExternalChange.
-  bool is_first_delivery = false;  // As in ExternalFileState.
+  bool is_first_delivery = false;  // As in ExternalFileState. The return of a missing result counts as one.
   bool is_job_running = false;     // Its tasks may just have created a path that had no data.
 
   auto operator<=>(const ExternalRevision&) const = default;

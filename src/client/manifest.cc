@@ -368,6 +368,7 @@ std::string format_external_lines(uint64_t token, const std::vector<pb::External
                                   const Manifest& manifest) {
   std::string lines;
   for (const pb::ExternalFile& file : files) {
+    if (file.size_bytes() == kAbsentCommandPath) continue;
     const auto entry = manifest.external_files.find(file.path());
     // The last state of a deleted file shows whether it returns unchanged.
     if (entry != manifest.external_files.end() && ExternalFileState::from_proto(file).is_absent()) continue;
@@ -388,7 +389,7 @@ std::set<std::string> list_missing_paths(const std::vector<pb::ExternalFile>& fi
   for (const pb::ExternalFile& file : files) {
     const auto entry = manifest.external_files.find(file.path());
     if (entry != manifest.external_files.end() && !entry->second.is_absent() &&
-        ExternalFileState::from_proto(file).is_absent() && file.size_bytes() != kUndeliveredResult)
+        ExternalFileState::from_proto(file).is_absent())
       paths.insert(file.path());
   }
   return paths;

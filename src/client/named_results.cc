@@ -1,9 +1,14 @@
 #include "client/named_results.h"
 
+#include <fmt/format.h>
+
+#include "client/ancestry.h"
+#include "client/named_paths.h"
 #include "client/path_index.h"
 #include "client/result_locations.h"
 #include "client/result_overlap.h"
 #include "job/local_files.h"
+#include "job/path_probe.h"
 
 namespace handoff {
 namespace {
@@ -99,23 +104,32 @@ absl::Status check_modified_results(const JobGraph& graph, const std::vector<boo
   return absl::OkStatus();
 }
 
-// Whether `task` has `path` in a cell, in `env` or in its command.
-bool has_named_path(const JobGraph& graph, TaskIndex task, std::string_view path) {
-  bool is_named = list_command_paths(graph.get_argument_list(task)).contains(path);
-  const auto compare_value = [&](std::string_view, std::string_view value) { is_named |= value == path; };
-  graph.for_each_column(task, compare_value);
-  for_each_environment_path(graph.get_environment_list(task), compare_value);
-  return is_named;
-}
+// An intact result whose task has changed, at a path that had no record when it was made.
+struct OutdatedResult {
+  TaskIndex producer = 0;
+  std::string location;
+  bool is_path_recorded = false;  // A later submit has named the path.
+};
 
-// Whether `path` has become an input since `producer` made the result of `record`. Another job's use of a result says
-// nothing about its producer.
-bool is_new_input(const JobGraph& graph, TaskIndex producer, const std::string& path, const ResultRecord& record,
-                  const Manifest& manifest) {
-  if (record.fingerprint == graph.get_fingerprint(producer)) return false;
-  const auto file = manifest.external_files.find(path);
-  return file == manifest.external_files.end() ||
-         (file->second.first_result_index > record.index && has_named_path(graph, producer, path));
+// Fails if one of `results`, whose keys are named paths, has become an input. Another job's use of a result says
+// nothing about its producer. A descendant's command gets the new result, so it is no reader of the outdated one.
+absl::Status check_new_inputs(const JobGraph& graph,
+                              const std::map<std::string, OutdatedResult, std::less<>>& results) {
+  if (results.empty()) return absl::OkStatus();
+  NamedPaths named_paths(graph);
+  const Ancestry ancestry(graph);
+  absl::Status status;
+  for (TaskIndex task = 0; task < graph.get_task_count() && status.ok(); ++task) {
+    named_paths.for_each_path(task, [&](std::string_view variable, std::string_view path, bool) {
+      const auto entry = results.find(path);
+      if (entry == results.end()) return;
+      const OutdatedResult& result = entry->second;
+      if (result.is_path_recorded ? task == result.producer
+                                  : variable != path || !ancestry.is_ancestor(result.producer, task))
+        status = describe_overwritten_source(result.location, path);
+    });
+  }
+  return status;
 }
 
 // Returns for each of `paths` the index of the one of `result_paths` that it is or lies in. Neither need exist.
@@ -166,6 +180,7 @@ absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>&
   absl::flat_hash_map<std::string_view, size_t> indexes;
   for (size_t index = 0; index < names.size(); ++index) indexes[locations.result_paths[index]] = index;
   absl::flat_hash_set<size_t> intact_indexes;
+  std::map<std::string, OutdatedResult, std::less<>> outdated_results;
   for (const pb::ExternalFile& file : files) {
     std::error_code error;
     const std::string location = std::filesystem::canonical(file.path(), error);
@@ -174,12 +189,32 @@ absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>&
     const auto entry = indexes.find(path);
     if (entry == indexes.end()) continue;
     const ResultRecord& record = manifest.results.at(names[entry->second]);
-    bool is_input = is_new_input(graph, producers[entry->second], file.path(), record, manifest);
-    if (!is_input && !is_skipped[producers[entry->second]] && intact_indexes.insert(entry->second).second) {
+    const TaskIndex producer = producers[entry->second];
+    if (!is_skipped[producer] && intact_indexes.insert(entry->second).second) {
       const absl::StatusOr<ObjectContent> content = hash_uploads({std::string(path)}).front();
-      is_input = !content.ok() || *content != record.content;
+      if (!content.ok() || *content != record.content) return describe_overwritten_source(path, file.path());
     }
-    if (is_input) return describe_overwritten_source(path, file.path());
+    const auto state = manifest.external_files.find(file.path());
+    const bool is_path_recorded = state != manifest.external_files.end();
+    if (record.fingerprint != graph.get_fingerprint(producer) &&
+        (!is_path_recorded || state->second.first_result_index > record.index))
+      outdated_results[file.path()] = {producer, std::string(path), is_path_recorded};
+  }
+  return check_new_inputs(graph, outdated_results);
+}
+
+absl::Status check_paths_responsive(const JobGraph& graph, const fs::path& results_directory) {
+  // The last one is certainly blocked; see find_unresponsive_paths.
+  std::string_view path;
+  for (const ExternalFileRecord& file : graph.get_data().external_files) {
+    if (file.size_bytes == kUnresponsivePath) path = std::max(path, graph.get_data().get_string(file.path));
+  }
+  for (ObjectIndex object = 0; object < graph.get_object_count() && !path.empty(); ++object) {
+    if (!graph.is_result(object) || !has_entry(results_directory / graph.get_object_name(object))) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("{} cannot be compared: its file system has not responded within {} s. No result is kept or "
+                    "replaced without that; repair or unmount the file system, or resume on another machine",
+                    path, kPathTimeoutSeconds));
   }
   return absl::OkStatus();
 }

@@ -110,7 +110,10 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                                        Manifest* manifest, const ResumeOptions& options) {
   const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
   HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, manifest));
-  if (options.reads_results) HANDOFF_RETURN_IF_ERROR(check_command_sources(results_directory, *manifest, *job.graph));
+  if (options.reads_results) {
+    HANDOFF_RETURN_IF_ERROR(check_paths_responsive(graph, results_directory));
+    HANDOFF_RETURN_IF_ERROR(check_command_sources(results_directory, *manifest, *job.graph));
+  }
   const ResumePlan plan(graph, *manifest, results_directory, options, job.is_selected);
   if (options.reads_results)
     HANDOFF_RETURN_IF_ERROR(check_named_results(graph, plan.get_skipped_tasks(), *manifest, results_directory));
@@ -190,7 +193,7 @@ absl::Status check_variables_chosen(const ResumedJob& resumed) {
   if (example != nullptr) {
     return absl::FailedPreconditionError(fmt::format(
         "results may be outdated, because {0}. Pass --rerun-env {1} to recompute them if tasks read those files, "
-        "or --ignore-env {1} to keep them. The results directory remembers each name",
+        "or --ignore-env {1} to keep them, also after every later change. The results directory remembers each name",
         example->description, fmt::join(names, ",")));
   }
   names = resumed.changed_variables;

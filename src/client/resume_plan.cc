@@ -165,12 +165,16 @@ void ResumePlan::compare_held_job(const HeldJob& held_job) {
 
 // Only the scheduler knows which tasks it adopts, so each one that it may adopt counts.
 void ResumePlan::find_supplied_tasks(const std::filesystem::path& results_directory, const ResumeOptions& options) {
-  if (list_chosen_variables(choices_, VariableChoice::kIgnore).empty()) return;
+  if (list_chosen_variables(choices_, VariableChoice::kIgnore).empty() && manifest_.missing_files.empty()) return;
   OutsideChanges all_changes(graph_, manifest_, results_directory, {}, options.held_job);
   all_changes.set_environment(assumed_token_ == 0 ? options.environment
                                                   : manifest_.get_environment(assumed_token_).digests);
   const auto add_task = [&](TaskIndex task, uint64_t token) {
-    if (all_changes.has_change(task, token)) supplied_tasks_.push_back({token, graph_.get_fingerprint(task)});
+    // A file that was missing for that job, or for one that supplied it, may return.
+    const bool may_lack_file = manifest_.missing_files.contains(token) ||
+                               (!manifest_.missing_files.empty() && manifest_.supplied_tasks.contains(token));
+    if (may_lack_file || all_changes.has_change(task, token))
+      supplied_tasks_.push_back({token, graph_.get_fingerprint(task)});
   };
   for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
     for (const ObjectIndex object : graph_.get_outputs(task)) {

@@ -281,9 +281,13 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
   });
   const PathSet written_paths = other_paths.empty() ? PathSet() : list_written_paths(*data);
   for (size_t index = 0; index < other_paths.size(); ++index) {
-    const std::optional<ExternalFileRecord>& file = other_files[index];
-    if (file && (file->modified_at_ns != 0 || file->size_bytes != 0 || !written_paths.contains(other_paths[index])))
-      files.emplace_back(*file).path = append_string(other_paths[index], data);
+    std::optional<ExternalFileRecord>& file = other_files[index];
+    if (!file) continue;
+    if (file->modified_at_ns == 0 && file->size_bytes == 0) {
+      if (written_paths.contains(other_paths[index])) continue;
+      if (value_count + index >= first_command_index) file->size_bytes = kAbsentCommandPath;
+    }
+    files.emplace_back(*file).path = append_string(other_paths[index], data);
   }
   return files;
 }

@@ -19,8 +19,10 @@ inline constexpr size_t kMaxDirectoryEntryCount = 100'000;
 // The ExternalFileRecord::size_bytes of a directory with more entries. Its state is random, so it counts as changed.
 inline constexpr uint64_t kOversizedDirectory = UINT64_MAX;
 // A path that names no data has a record with the time 0. Its size_bytes is this if it names a result of the job, and
-// otherwise 0.
+// otherwise kAbsentCommandPath or 0.
 inline constexpr uint64_t kUndeliveredResult = UINT64_MAX - 1;
+// Only commands name the path, so it is probably a destination. It counts only if an earlier submit has recorded it.
+inline constexpr uint64_t kAbsentCommandPath = UINT64_MAX - 3;
 // The size_bytes of a path in `env` or a command whose stat has timed out. Its state is random too. Another system call
 // on it may block.
 inline constexpr uint64_t kUnresponsivePath = UINT64_MAX - 2;

@@ -57,3 +57,32 @@ def test_path_on_a_hung_mount_blocks_no_run_and_needs_a_choice(stopped_cluster, 
     assert read_tree(results) == {"call/x": "reads\nsites\n"}
     assert run_job() == 2
     assert f"{directory}/sites cannot be compared: its file system has not responded" in cluster.read_log("run")
+
+
+def test_hung_mount_outdates_no_other_path_and_lets_no_result_be_replaced(stopped_cluster, mounts, hung_mount):
+    cluster = stopped_cluster
+    directory, _ = hung_mount
+    cluster.start_scheduler()
+    cluster.start_worker()
+    results = cluster.directory / "results"
+    keys = {"outputs": ["x"], "results": ["x"]}
+    archives = {f"ARCHIVE{index}": f"{directory}/reads{index}" for index in range(5)}
+    tasks = [{"name": "call", "command": "echo raw > out/x", "env": archives, **keys}]
+    # These sort before and after the mount.
+    for name in ("a1", "a2", "z1", "z2"):
+        (directory.parent / name).write_text("reads\n")
+        tasks.append({"name": name, "command": f"cat {directory.parent / name} > out/x", **keys})
+
+    def run_on_hung_mount():
+        cluster.launchers["hung"] = mounts.launcher
+        client = cluster.spawn("hung", "run", cluster.write_job(tasks), "--results", results, "--resume", *choice)
+        wait_until(lambda: client.poll() is not None, "the client has exited")
+        return client.returncode
+
+    choice = ["--ignore-env", ",".join(archives)]
+    assert run_on_hung_mount() == 0
+    assert cluster.run("run", cluster.write_job(tasks), "--results", results, "--resume", "--dry-run").stdout == ""
+    (results / "call/x").write_text("curated\n")
+    assert run_on_hung_mount() == 2
+    assert f"{directory}/reads4 cannot be compared" in cluster.read_log("hung")
+    assert (results / "call/x").read_text() == "curated\n"

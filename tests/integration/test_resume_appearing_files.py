@@ -21,10 +21,9 @@ def write_steps(cluster, cell, steps):
     return cluster.write_job('tables = ["samples.csv"]\n' + "".join(tables))
 
 
-@pytest.mark.parametrize("kind", ["env", "command"])
 @pytest.mark.parametrize(("option", "expected_text"), [("--rerun-env", "2\nsites"), ("--ignore-env", "1\n")])
-def test_file_that_appears_needs_a_choice(cluster, results, tmp_path, kind, option, expected_text):
-    task, name = make_reader(kind, tmp_path / "sites")
+def test_file_that_appears_needs_a_choice(cluster, results, tmp_path, option, expected_text):
+    task, name = make_reader("env", tmp_path / "sites")
     job = cluster.write_job([task, make_task("other", "echo $HANDOFF_JOB_ID > out/x")])
     resume(cluster, job, results)
     check_nothing_remains(cluster, job, results)

@@ -46,3 +46,32 @@ def test_report_omits_a_sample_that_no_kept_result_has(cluster, results, tmp_pat
     ]
     resume(cluster, cluster.write_job(tasks), results, exit_code=1)
     assert read_tree(results)["report/x"] == "a\ta\nb\tb\n"
+
+
+@pytest.mark.parametrize("kept_samples", ["a", "ab"])
+def test_shared_index_leaves_the_inputs_of_another_batch_optional(cluster, results, kept_samples):
+    def make_batch(name, samples):
+        commands = {sample: f"[ {sample} != d ] && echo {sample} > out/x" for sample in samples}
+        tasks = [make_task(sample, command, ["index/x"], is_result=False) for sample, command in commands.items()]
+        return [*tasks, make_gather(name, samples)]
+
+    tasks = [make_task("index", "echo index > out/x", is_result=False), *make_batch("first", kept_samples)]
+    resume(cluster, cluster.write_job(tasks), results)
+    tasks += [*make_batch("second", "cd"), make_task("report", "cat in/*/x > out/x", ["first/x", "second/x"])]
+    resume(cluster, cluster.write_job(tasks), results, exit_code=1)
+    assert read_tree(results)["report/x"].split() == [*kept_samples, "c"]
+
+
+def test_report_waits_for_a_sample_whose_earlier_step_fails(cluster, results, tmp_path):
+    tasks = make_samples(tmp_path, "ab")
+    for step in ("count", "sort"):
+        tasks += [make_copy(f"{step}-{name}", f"{name}/x", is_result=False) for name in "ab"]
+    tasks.append(make_gather("counts", ["count-a", "count-b"]))
+    resume(cluster, cluster.write_job(tasks), results)
+    (tmp_path / "a").unlink()
+    tasks += [
+        make_gather("depths", ["sort-a", "sort-b"]),
+        make_task("report", "paste in/counts/x in/depths/x > out/x", ["counts/x", "depths/x"]),
+    ]
+    resume(cluster, cluster.write_job(tasks), results, exit_code=1)
+    assert read_tree(results) == {"counts/x": "a\nb\n"}
