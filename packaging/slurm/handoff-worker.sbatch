@@ -76,6 +76,7 @@ fi
 # first half of that time, and is killed if it still runs after two thirds. The rest is for removing the directory.
 _handoff_kill_wait_seconds=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
 _handoff_add_default --drain-timeout "$((_handoff_kill_wait_seconds * 500 + 1))ms"
+[[ $_handoff_worker_options == *" --directory"[\ =]* ]] || _handoff_options+=(--ephemeral)
 
 echo "handoff worker ${_handoff_options[*]} $*"
 _handoff_is_cancelled=false

@@ -515,6 +515,7 @@ class CommandLine {
     add_duration(command, "--time-limit", worker_.time_limit_us, "Drain in time to exit this long after the start");
     add_duration(command, "--drain-timeout", worker_.drain_timeout_us,
                  "The longest that a drain, as on SIGTERM, takes");
+    command->add_flag("--ephemeral", worker_.is_ephemeral, "You delete DIR at the exit, so no job waits for a restart");
     command->add_flag("--reset", worker_.reset, "Delete DIR's replicas and forget its cluster before starting");
 
     command->option_defaults()->group(kComparisonGroup);

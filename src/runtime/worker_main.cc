@@ -68,7 +68,8 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
           .idle_timeout_us = options.idle_timeout_us,
           .time_limit_us = options.time_limit_us,
           .environment = EnvironmentDigests::hash_own_environment().format_text(),
-          .zone = options.zone};
+          .zone = options.zone,
+          .is_ephemeral = options.is_ephemeral};
 }
 
 // Blocks signals instead of handling or ignoring them, so that a task only has to clear its mask. Returns a signalfd.

@@ -25,7 +25,8 @@ struct WorkerOptions {
   TimeUs idle_timeout_us = 0;          // 0: none.
   TimeUs time_limit_us = 0;            // 0: none.
   TimeUs drain_timeout_us = 60 * kSecond;
-  bool reset = false;  // --reset: delete the directory's replicas and forget its cluster before starting.
+  bool is_ephemeral = false;  // The caller deletes `directory` when the worker exits.
+  bool reset = false;         // --reset: delete the directory's replicas and forget its cluster before starting.
   // --no-sync saves the disk writes of short-lived objects. It is off because a power loss then costs reruns and can
   // lose what cannot be recomputed; use it for scratch clusters. See journal/output-syncing.md.
   bool skip_sync = false;

@@ -81,9 +81,10 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
   const auto missing =
       std::ranges::find_if(missing_objects, [&](const auto& entry) { return entry.second > core.get_time(); });
   if (missing != missing_objects.end()) {
-    status->add_notes(fmt::format("{} cannot be recomputed; waiting {} more for a holder to return",
-                                  job.graph->get_object_name(get_index(missing->first)),
-                                  format_duration(missing->second - core.get_time())));
+    status->add_notes(fmt::format(
+        "{} cannot be recomputed; waiting {} more for a holder to return",
+        job.graph->get_object_name(get_index(missing->first)),
+        format_duration(missing->second - core.get_time() + core.get_remaining_absence(job, missing->first))));
   }
 }
 

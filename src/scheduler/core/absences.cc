@@ -35,15 +35,18 @@ uint64_t find_largest_limit(const State& state, const auto& indexes, const auto&
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
   const bool is_unreported = worker.session == SessionState::kAwaited;
   const bool has_replicas = is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty());
-  const bool is_absent = !worker.record.is_replaced() && (is_unreported || worker.is_restart_expected() ||
-                                                          (worker.record.is_draining() && has_replicas));
+  const bool is_deleted = worker.is_stopping() && worker.is_ephemeral;
+  const bool is_absent =
+      !worker.record.is_replaced() && !is_deleted &&
+      (is_unreported || worker.is_restart_expected() || (worker.record.is_draining() && has_replicas));
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_is_absent(is_absent);
     record.set_may_have_replicas(is_absent && has_replicas);
     if (!is_unreported) record.set_first_unknown_job(get_next_job_id(state));
   });
   state.absences.erase(worker.index);
-  if (!is_absent && !is_drained && !worker.record.is_draining())
+  // Another worker of the same size may replace one whose directory is deleted.
+  if (is_deleted || (!is_absent && !is_drained && !worker.record.is_draining()))
     state.lost_disk_timeouts_us[worker.index] = get_absence_timeout(state.options);
   // The replicas of an unreachable worker are not listed.
   if (is_absent)
@@ -154,6 +157,17 @@ std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job
       time = std::min(time.value_or(absence.inventory_at), absence.inventory_at);
   }
   return time;
+}
+
+TimeUs get_remaining_absence(const State& state, const Job& job, Key key) {
+  const auto missing_since = state.missing_since.find(key);
+  if (missing_since == state.missing_since.end()) return 0;
+  TimeUs remaining_us = 0;
+  for (const auto& [index, absence] : state.absences) {
+    if (may_have_job_replicas(state.get_worker(index), job) && missing_since->second >= absence.inventory_at)
+      remaining_us = std::max(remaining_us, absence.remaining_us);
+  }
+  return remaining_us;
 }
 
 bool has_larger_absent_disk(const State& state) {

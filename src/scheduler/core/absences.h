@@ -32,6 +32,8 @@ bool has_absent_holder(const State& state, const Job& job);
 bool may_have_absent_replica(const State& state, const Job& job, ObjectIndex object);
 // Returns the earliest Absence::inventory_at of those workers.
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job);
+// Returns for how much longer those workers suspend the wait for the missing object `key`.
+TimeUs get_remaining_absence(const State& state, const Job& job, Key key);
 // Whether an absent worker has a higher --disk-limit than every worker that keeps replicas.
 bool has_larger_absent_disk(const State& state);
 // Returns the highest --disk-limit of the workers that have crashed or been cut off within the absence timeout, or 0.

@@ -57,6 +57,9 @@ class CoreView {
   std::vector<std::string> list_absent_workers() const { return handoff::list_absent_workers(state_); }
   // Returns the keys of the job's objects that are lost and cannot be recomputed, each with the end of its wait.
   auto get_missing_objects(const Job& job) const { return handoff::get_missing_objects(state_, job); }
+  TimeUs get_remaining_absence(const Job& job, Key key) const {
+    return handoff::get_remaining_absence(state_, job, key);
+  }
 
   std::optional<EvictionCost> get_eviction_cost(Key key, const WorkerEntry& worker) const {
     return handoff::get_eviction_cost(state_, get_job(key), get_index(key), worker);

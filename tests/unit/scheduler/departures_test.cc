@@ -57,8 +57,9 @@ class DeparturesTest : public SchedulerTest {
     advance_time(3 * kLeaseUs);
   }
 
-  void request_own_drain(uint64_t worker_id) {
+  void request_own_drain(uint64_t worker_id, bool is_ephemeral = false) {
     pb::WorkerMessage message;
+    message.mutable_drain_request()->set_is_ephemeral(is_ephemeral);
     message.mutable_drain_request()->set_was_signaled(true);
     send_message(worker_id, message);
     advance_time(kSecond);
@@ -173,6 +174,32 @@ TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfAWorkerThatLeftInMidDrain) {
   advance_time(kLeaseUs);
   replace_first_worker(2);
   EXPECT_EQ(resume_job(), 1);
+}
+
+TEST_F(DeparturesTest, TakeoverRunsTheProducerOfTheOutputOfAnEphemeralWorker) {
+  hold_job();
+  request_own_drain(1, /*is_ephemeral=*/true);
+  responsive_worker_ids_ = {};
+  scheduler_->handle_disconnect(1);
+  replace_first_worker(2);
+  EXPECT_EQ(resume_job(), 0);
+}
+
+TEST_F(DeparturesTest, NeverTaskDoesNotWaitForAnEphemeralWorker) {
+  connect_worker(9);
+  request_own_drain(9, /*is_ephemeral=*/true);
+  store_output();
+  EXPECT_EQ(query_status(1).job_status().task_counts().finished(), 1);
+}
+
+TEST_F(DeparturesTest, NoteIncludesTheAbsenceTimeoutOfTheHolder) {
+  store_output();
+  request_own_drain(1);
+  responsive_worker_ids_ = {};
+  scheduler_->handle_disconnect(1);
+  replace_first_worker(2);
+  EXPECT_THAT(query_status(1).job_status().notes(),
+              testing::Contains(testing::ContainsRegex("waiting (9|10)m.* more for a holder")));
 }
 
 TEST_F(DeparturesTest, TakeoverRunsTheProducerOfAnOutputThatTheAbsentWorkerLacks) {
