@@ -50,10 +50,10 @@ void run_lookups(Lookups& lookups) {
     ++lookups.busy_thread_count;
     lock.unlock();
     asio::io_context io_context;
-    const Endpoints endpoints = resolve_address(io_context, address);
+    const HostLookup lookup = look_up_host(io_context, address);
     lock.lock();
     --lookups.busy_thread_count;
-    finish_lookup(lookups, address, endpoints);
+    if (!lookups.is_shut_down) finish_lookup(lookups, address, get_endpoints(address, lookup));
   }
   --lookups.thread_count;
 }

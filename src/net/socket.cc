@@ -18,14 +18,6 @@ void restrict_name_services() {
   std::call_once(once, [] { __nss_configure_lookup("hosts", "files dns"); });
 }
 
-Endpoints make_endpoints(const std::string& host, const asio::error_code& error,
-                         const Resolver::results_type& results) {
-  if (error) return absl::UnavailableError(fmt::format("cannot resolve host {}: {}", host, error.message()));
-  std::vector<Endpoint> endpoints(results.begin(), results.end());
-  std::ranges::stable_partition(endpoints, [](const Endpoint& endpoint) { return endpoint.address().is_v4(); });
-  return endpoints;
-}
-
 absl::StatusOr<FileDescriptor> open_socket(const Endpoint& endpoint) {
   FileDescriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return make_errno_status(errno, "socket");
@@ -47,12 +39,23 @@ Address query_address(int socket, decltype(&::getsockname) query) {
 
 }  // namespace
 
-Endpoints resolve_address(asio::io_context& io_context, const Address& address) {
+HostLookup look_up_host(asio::io_context& io_context, const Address& address) {
   restrict_name_services();
-  asio::error_code error;
+  HostLookup lookup;
   const auto results =
-      Resolver(io_context).resolve(address.host, std::to_string(address.port), Resolver::numeric_service, error);
-  return make_endpoints(address.host, error, results);
+      Resolver(io_context).resolve(address.host, std::to_string(address.port), Resolver::numeric_service, lookup.error);
+  lookup.endpoints.assign(results.begin(), results.end());
+  std::ranges::stable_partition(lookup.endpoints, [](const Endpoint& endpoint) { return endpoint.address().is_v4(); });
+  return lookup;
+}
+
+Endpoints get_endpoints(const Address& address, const HostLookup& lookup) {
+  if (!lookup.error) return lookup.endpoints;
+  return absl::UnavailableError(fmt::format("cannot resolve host {}: {}", address.host, lookup.error.message()));
+}
+
+Endpoints resolve_address(asio::io_context& io_context, const Address& address) {
+  return get_endpoints(address, look_up_host(io_context, address));
 }
 
 absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint) {

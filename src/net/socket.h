@@ -14,7 +14,16 @@ namespace handoff {
 using Endpoint = asio::ip::tcp::endpoint;
 using Endpoints = absl::StatusOr<std::vector<Endpoint>>;
 
+struct HostLookup {
+  asio::error_code error;
+  std::vector<Endpoint> endpoints;
+};
+
 // Blocks. Lists IPv4 endpoints first.
+HostLookup look_up_host(asio::io_context& io_context, const Address& address);
+// Uses Asio's error categories, which are destroyed at the exit of the process.
+Endpoints get_endpoints(const Address& address, const HostLookup& lookup);
+// Both of the above.
 Endpoints resolve_address(asio::io_context& io_context, const Address& address);
 
 // These return non-blocking sockets. The connection is in progress until the socket is writable.
