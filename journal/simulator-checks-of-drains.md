@@ -30,7 +30,7 @@ the reservations on a small disk.
 | Hostile 930002075 | A job of 15 KiB mirrors | The product: admission keeps half a disk free for its unhinted tasks, and another job's uncollected result forbids forcing them. No task is tried, yet the job counts as waiting for space. [Fixed](bug-small-results-cause-mirroring.md) |
 | `--hold --minimal-disks` 1500500600 | Two jobs mirror although each open task fits | The product, with the same cause |
 | The same, 1401400407 | A worker deletes an intact replica | A verification arrived during a takeover's rename, and the simulated store called the unknown id corrupt. The real store does not, and the model now follows it |
-| The same, 1401401875 | A job that fits waits without end | A task with `rerun = "never"` stays `saving` with 22.3 KiB of results on full disks. The checker's peak of 23,616 bytes fits both disks, but the job never gets the step that risks such outputs. [`fits_one_disk` was wrong](bug-job-waits-for-copy-of-result.md) |
+| The same, 1401401875 | A job that fits waits without end | **Open.** A task with `rerun = "never"` stays `saving` with 22.3 KiB of results on full disks. The checker's peak of 23,616 bytes fits both disks, but the job never gets the step that risks such outputs. [A change of `fits_one_disk` lost data, and was undone](bug-job-waits-for-copy-of-result.md) |
 
 ## The soak with holds
 

@@ -283,10 +283,6 @@ int64_t estimate_single_copy_peak(const Job& job, bool is_whole_job) {
     for (const ObjectIndex output : job.get_outputs(task)) {
       const Object& entry = job.objects[output];
       if (!will_write && (entry.booking == Booking::kNone || entry.reference_count == 0)) continue;
-      // A result that only awaits its second copy is collected before any further task needs its space.
-      if (!will_write && job.get_row(task).state == TaskState::kSaving && !job.can_rerun(task) &&
-          entry.reference_count == 1 && job.is_pending_result(output))
-        continue;
       uint32_t last_rank = first_rank;
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
         if (is_whole_job || is_open(job.get_row(consumer).state))

@@ -57,10 +57,6 @@ TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoMirroringUnderAHostilePol
   expect_no_violation(930002075, std::nullopt, false, /*timing_count=*/12, PolicyKind::kHostile);
 }
 
-TEST(PinnedScenarioTest, JobThatFitsDoesNotWaitForTheSecondCopyOfAResult) {
-  expect_no_violation(1401401875, Focus::kRedundancy, true, /*timing_count=*/2);
-}
-
 TEST(PinnedScenarioTest, PushThatOutlastsItsUploadIsCancelled) { expect_no_violation(2100300547, std::nullopt, true); }
 
 TEST(PinnedScenarioTest, JobThatKeepsRollbackInputsEnds) {
