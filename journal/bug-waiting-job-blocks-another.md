@@ -15,7 +15,11 @@
 - **Undone, the bounded wait:** An oversized task waited only for the share of the absence timeout that it lacked of the disk. The
   same tester showed that a task of 80 MiB then failed on a disk of 100 MiB, behind uncollected results. Time is no proof that a task
   does not fit, and the failure deleted its job's other outputs, which is worse than the wait.
-- **Tests:** `BlockedJobTest`, `JobYieldsNoMirrorCopyOfANeverOutput`.
+- **Second fix:** A tester (a model) found two jobs that waited behind the `rerun = "never"` outputs that a detached job kept for 3 KB of
+  results. A task's outputs lacked the space for their second copies, so no task was admitted and no search failed. Such a blocked save
+  now counts like a failed search. Of 250 simulated sets of two or three jobs, 12 waited for the first job's collector, and 5 of those
+  still do. Their cause was not examined.
+- **Tests:** `IdleJobTest`, `BlockedJobTest`, `JobYieldsNoMirrorCopyOfANeverOutput`.
 - **Still open:** `job_waits_behind_second_copies` and `oversized_task_hangs_beside_small_output`. Both wait with a note.
 - **What cannot be fixed:** If the other job's needed last copies leave too little space, one of two promises must give way:
   that the job finishes, or that needed data is never deleted. The same holds for the second copy of a `rerun = "never"`

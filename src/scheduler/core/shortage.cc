@@ -295,9 +295,10 @@ bool reclaim_space_of_other_jobs(State& state, const std::vector<Job*>& waiting_
   std::vector<Job*> others = state.list_live_jobs();
   std::erase_if(others,
                 [&](Job* job) { return job->booking.held_bytes == 0 || std::ranges::count(waiting_jobs, job) > 0; });
-  // Without a failed search, only the margins of admission are lacking.
-  const auto must_run = [&](const Job* job) {
-    return job->has_failed_search && job->collectable_results.empty() && fits_one_disk(state, *job);
+  // Without a failed search or a blocked save, only the margins of admission are lacking.
+  const auto must_run = [&](Job* job) {
+    return (job->has_failed_search || is_front_save_blocked(state, *job)) && job->collectable_results.empty() &&
+           fits_one_disk(state, *job);
   };
   return !others.empty() && std::ranges::any_of(waiting_jobs, must_run) && apply_step(state, others, yield_space);
 }
