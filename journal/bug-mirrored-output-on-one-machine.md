@@ -10,5 +10,5 @@
 - **What failed:** Without the displacement, three equal workers still lost the job. With a strict margin, a disk stayed full of inputs
   whose outputs awaited third copies on that same disk, so such inputs count towards the margin.
 - **Tests:** `SecondMachineTest`.
-- **Cost:** One more transfer for each such output. A disk without free space for even one output, and with no input that may go,
-  still gets no third copy.
+- **Cost:** One more transfer for each such output. A disk that is over half full takes large third copies only in place of
+  released inputs, as [the usual limit](bug-copies-on-one-machine.md) applies otherwise.

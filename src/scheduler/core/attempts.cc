@@ -15,7 +15,6 @@
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/tasks.h"
-#include "scheduler/core/third_copies.h"
 #include "scheduler/core/usage.h"
 
 namespace handoff {
@@ -67,7 +66,6 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
   const pb::Outcome outcome = report.exit().outcome();
   Task& entry = job.tasks[task];
   if (outcome == pb::OUTCOME_DISK_FULL && report.peak_disk_bytes() >= reserved_bytes - reserved_bytes / 8) {
-    evict_third_copies(state, worker);
     // Both numbers include the inputs in the sandbox, which a reservation adds separately.
     const uint64_t input_bytes = get_sandbox_input_bytes(job, task);
     raise_min_disk_bytes(state, job, task, std::max(report.peak_disk_bytes(), input_bytes) - input_bytes);

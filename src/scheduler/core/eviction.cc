@@ -73,7 +73,6 @@ void evict_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& work
   ++state.metrics.eviction_count;
   if (cost == EvictionCost::kNone) return;
   state.stall.released_objects.insert(job.get_key(object));
-  worker.third_copies.next_large_copy_at = state.now + 30 * state.options.lease_us;
   job.next_restore_at = state.now + state.options.lease_us / 2;
 }
 

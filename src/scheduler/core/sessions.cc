@@ -13,7 +13,6 @@
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/takeover.h"
-#include "scheduler/core/third_copies.h"
 #include "scheduler/core/uploads.h"
 
 namespace handoff {
@@ -447,7 +446,6 @@ void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& he
     state.notify_load(worker);
   }
   if (worker.session == SessionState::kConnecting) check_cleanup(state, worker);
-  make_space_for_growing_attempts(state, worker);
 }
 
 void handle_digest_result(State& state, WorkerEntry& worker, const pb::DigestResult& result) {

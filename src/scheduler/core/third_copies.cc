@@ -81,7 +81,7 @@ bool evict_released_inputs(State& state, WorkerEntry& worker, uint64_t size_byte
   ThirdCopies& cache = worker.third_copies;
   if (!worker.can_serve() || state.now < cache.next_release_scan_at || state.stall.is_making_space) return false;
   cache.next_release_scan_at = state.now + state.options.lease_us / 4;
-  const uint64_t margin_bytes = get_growth_margin_bytes(worker);
+  const uint64_t margin_bytes = worker.capacity_bytes / 8;
   const uint64_t min_free_bytes = size_bytes + std::max(worker.get_free_bytes(), margin_bytes);
   std::vector<Key> keys = worker.list_replicas();
   state.metrics.lookup_count += keys.size() / 8;
@@ -103,15 +103,11 @@ bool evict_released_inputs(State& state, WorkerEntry& worker, uint64_t size_byte
   if (used_bytes + size_bytes > worker.capacity_bytes ||
       used_bytes + min_free_bytes > worker.capacity_bytes + protective_bytes)
     return false;
+  const uint64_t released_bytes = worker.used_bytes - used_bytes;
   // A higher cost would delay the copies for which the space is meant.
   for (const Key key : victims) evict_replica(state, state.get_job(key), get_index(key), worker, EvictionCost::kNone);
-  if (!victims.empty()) cache.next_large_copy_at = 0;
+  if (!victims.empty()) cache.released_bytes = released_bytes;
   return true;
-}
-
-void make_space_for_growing_attempts(State& state, WorkerEntry& worker) {
-  const uint64_t max_bytes = std::max(worker.used_bytes, worker.capacity_bytes - get_growth_margin_bytes(worker));
-  if (!worker.attempts.empty() && worker.last_heartbeat.bytes_stored() > max_bytes) evict_third_copies(state, worker);
 }
 
 }  // namespace handoff

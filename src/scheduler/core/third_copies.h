@@ -8,9 +8,6 @@
 
 namespace handoff {
 
-// No third copy that is larger than a small share of the free space takes these bytes.
-inline uint64_t get_growth_margin_bytes(const WorkerEntry& worker) { return worker.capacity_bytes / 8; }
-
 // Whether the loss of all copies of `object` may be final. A job that mirrors deletes the inputs of its reruns at any
 // time, so this includes the outputs that it can still recompute.
 inline bool needs_second_machine(const Job& job, ObjectIndex object) {
@@ -24,8 +21,5 @@ bool evict_third_copies(State& state, WorkerEntry& worker, uint64_t min_free_byt
 // Makes space for a third copy of `size_bytes` by evicting objects that mirroring has released, if what derives from
 // them is on two machines. Returns whether the copy may start, and evicts none otherwise.
 bool evict_released_inputs(State& state, WorkerEntry& worker, uint64_t size_bytes);
-// Evicts third copies if the last heartbeat shows that attempts outgrow their reservations and are about to fill the
-// disk.
-void make_space_for_growing_attempts(State& state, WorkerEntry& worker);
 
 }  // namespace handoff
