@@ -82,3 +82,9 @@ backup marks the current journal too.
 **Not changed:** The refusal of a single scheduler's directory beside its own old backup. It needs a conversion in which a new member starts
 on that backup instead of an empty directory, and after a snapshot nothing shows that the backup is a prefix. Once one member has the
 group's journal, any backup from before the conversion is accepted.
+
+## Still open: two recoveries under 0.4.0
+
+`upgrade_chooses_abandoned_journal` starts three directories that 0.4.0 wrote. One has an abandoned history with a higher generation, and it
+replaces the journal of the other two, so the group lacks an acknowledged job. Such directories have no `journal/history` that could show the
+divergence. No fix was tried: a refusal of unequal journals would also refuse the upgrade of a group with a lagging member.

@@ -12,3 +12,4 @@
 - **Cost:** Such a `run` exits after 30 leases, although a worker that joins later might have helped. `collect` continues it.
 - **Limit:** While tasks run anywhere, the collector still waits if its job waits for space, or a job with open tasks has replicas on a full
   worker. The scheduler cannot tell whether those tasks will start and free the space.
+  `collector_waits_while_job_lacks_space` shows the first case, in which the undelivered result itself occupies the space.

@@ -23,3 +23,6 @@ That matters only for a column that is not listed or has several values, and `en
   `echo "$(echo $sex)"` or in a tested pipeline, so the task succeeded with an empty value. A list of such contexts missed pipelines
   over several lines, `x=$(...) || ...` and functions. The exemption is removed. Test: `ExpansionWhoseFailureIsIgnoredIsUse`.
 - The argument in `echo $(date) exit` ended a path, and a comment after `&&` ended its list. Test: `AssignmentThatMayNotRunLeavesUse`.
+
+**Open.** `assignment_after_cd_is_refused`, found by a tester (a model). `cd in && sample=$(ls); echo $sample` is refused, although 0.4.0 accepts it:
+if `cd` fails, the shell continues without the assignment. The message gives the remedy. No fix was tried.

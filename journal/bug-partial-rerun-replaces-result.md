@@ -25,3 +25,5 @@
   a shared index then made the optional inputs of a new batch required. Now only an ancestor that leads to one optional input counts.
 - **Open:** `partial_result_meets_sibling_of_two_steps`. A task that leads to two gathered steps of one sample has the same edges as an
   index of two samples, and a task of JSON Lines has no row. That job exits with code 1, and its partial results are never current.
+- **Open:** `partial_result_meets_sibling_of_one_input`, with the same effect. If the kept result has a single optional input, each ancestor of
+  that leads to one optional input, also a shared index. So none counts as a part of its sample. No fix was tried.

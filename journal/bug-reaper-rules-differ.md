@@ -57,3 +57,9 @@ Since the 250 ms rule, `exec 3> out/x; head -n 1 <(slow producer) >&3` fails und
 (`unread_substitution_fails_wrapped_task`). The worker cannot tell it from `<(slow producer; echo b >&3)`, which has the same descriptors and
 status and loses a line. With the former 2 s, that output was saved in 3 of 3 tasks, so they were not restored for SIGPIPE.
 `test_sigpipe_of_a_substitution_that_writes_an_output_fails_the_task` has that command. `<(slow producer || true)` avoids the failure.
+
+## Still open: a short program after `grep`
+
+A model found this by reading, and `short_program_passes_for_earlier_grep` shows it. In `>(grep a > rows; tool; echo b >> out/x)`, a sample of the
+`grep` excuses code 1 of the subshell until another sample sees `tool`. Samples are 1 s apart, so a `tool` that fails at once is missed, and the
+output is saved without its last line. No fix was tried: the subshell reaps `tool`, and then has the same status as after a `grep` without a match.

@@ -13,3 +13,7 @@ upload.
 **Test.** `tests/integration/test_resume_after_stopped_submit.py`.
 
 **Cost.** `submit --resume` waits for that collection.
+
+**A lead that is no bug.** `run --resume` beside a job that `max_failed_tasks` has stopped submits a new job, which runs its `rerun = "never"` task
+again, only if the first was submitted without `--results` and never collected. It then belongs to no directory, and `never` applies within one job.
+After Ctrl-C or SIGKILL of `run`, the resume attached and the task ran once, with and without `hold_on_failure`.

@@ -60,3 +60,6 @@ counts only if it is a result of the job or has a record already. `tests/integra
 | What a later job made from a result that lacked its file stayed current under `--only` | That job gets a `supplied` line for the tasks of a job with `missing` lines |
 | An archived result got no `missing` line | It gets one like any file |
 | An ancestor that names a result reran without end if a step in between did not name it | Every ancestor is exempt. Two steps that name each other's results still outdate each other after `--rerun-env` |
+
+**Open.** `mutually_named_results_rerun` shows the last case. Neither step is the other's ancestor, so each delivery is a change for the
+other step. `--ignore-env` for one path should end that. No fix was tried.

@@ -40,3 +40,9 @@ task has changed. So the manifest is the same whether the cell was there from th
 
 **A descendant's command.** A tester (a model) showed the same refusal after an upgrade for a report whose command has always named the result.
 A descendant gets the new result anyway, so its command no longer protects an intact one. `tests/integration/test_resume_destinations.py` has both sides.
+
+**Open.** `resume_replaces_result_in_named_directory` shows the loss that the third attempt leaves: an unmodified result is the only input
+of its changed task, which names its directory, and the resume replaces it. Protecting it would refuse each edit of a job whose `env` names a destination.
+
+**Open.** `resume_keeps_reader_of_replaced_result`, found by a tester (a model). A resume compares named paths before it runs anything. So if it
+replaces a result, it keeps that of a step which reads it by its path, and exits with 0. `inputs` avoids that. No fix was tried.

@@ -8,5 +8,7 @@
   As after a crash, nothing fails for space for one absence timeout if it had the largest disk. The note adds the remaining absence.
 - **Tests:** `DeparturesTest.*EphemeralWorker`, `NoteIncludesTheAbsenceTimeoutOfTheHolder`.
 - **Limit:** An allocation that ends while the scheduler is down is still absent, because it looks like a worker that is slow to reconnect.
+  A resume then waits the absence timeout and fails (`ephemeral_worker_is_absent_after_outage`). Journaling the flag at the registration was not tried.
 - **Unchanged:** An absent worker's list of replicas includes downloads and cache copies, which a restart deletes. Either may have become
   durable without a report, and the opposite guess would run a `never` task twice.
+  So a resume adopts an output of which that worker has only a part, waits and fails (`takeover_waits_for_partial_download`).

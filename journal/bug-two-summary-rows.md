@@ -25,3 +25,6 @@ Test: `RefusesSummaryWithUnitsAndMissingValues`.
 **Two more parameter sheets.** A tester (a model) found that those rules refused `mean,NA` after `knn,5`, and `sum,128` after two rows with 64.
 A last row with a unit or a missing value now needs a number that differs from the first row's, and a sum of equal numbers counts only
 for a label with `total`. So `Total,NA,1` below a single sample with 1 is a sample again. Test: `AcceptsMethodsThatAreNamedLikeSummaries`.
+
+**Open.** `total_row_without_numbers_becomes_sample`, found by a tester (a model); 0.4.0 has it too. `Total,NA,NA` and `Total,#DIV/0!,#N/A` as
+last rows become samples, because the rule needs a number in the row. No fix was tried: the earlier extensions each refused a parameter sheet.
