@@ -52,6 +52,8 @@ struct JobHistory {
   TimeUs get_last_unneeded_time(ObjectIndex object) const {
     return reuse_times.contains(object) ? reuse_times.at(object) : -1;
   }
+  // When the last unsaved attempt of `task` was discarded, which deletes its replicas. Returns -1 if none was.
+  TimeUs get_discard_time(TaskIndex task) const { return discard_times.contains(task) ? discard_times.at(task) : -1; }
   // Whether a committed attempt of `producer` wrote all of those `inputs` that are its outputs.
   bool is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const;
   bool has_superseded_input(const AttemptHistory& attempt) const;
@@ -70,11 +72,12 @@ struct JobHistory {
   std::vector<std::vector<TimeUs>> failure_times;
   ContentMap collected_results;
   std::map<TaskIndex, TimeUs> rerun_commit_times;  // When each task's latest rerun was committed.
-  std::map<ObjectIndex, TimeUs> release_times;     // When each object last stopped being needed.
-  std::map<ObjectIndex, TimeUs> reuse_times;       // When it was needed again.
-  std::set<ObjectIndex> reopened_objects;          // Unneeded after the turn's last commit, or at its start.
-  std::set<TaskIndex> unadmitted_tasks;  // The current scheduler process has discarded their outputs for space.
-  std::set<TaskIndex> rewritten_tasks;   // Their stored outputs have yielded to their reruns.
+  std::map<TaskIndex, TimeUs> discard_times;
+  std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.
+  std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again.
+  std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
+  std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
+  std::set<TaskIndex> rewritten_tasks;          // Their stored outputs have yielded to their reruns.
   // Adopted without a holder, while a worker was expected to return with replicas, and without two copies since.
   std::set<ObjectIndex> absent_objects;
   std::set<ObjectIndex> thinned_objects;  // The scheduler has at some time chosen to keep fewer than two copies.

@@ -26,6 +26,12 @@ TimeUs get_longest_client_outage(const Scenario& scenario, TimeUs end_time) {
   return longest_us;
 }
 
+bool has_reached_max_failed_tasks(const JobHistory& job) {
+  const uint32_t max_failed_tasks = job.graph.get_max_failed_tasks();
+  return max_failed_tasks > 0 &&
+         std::ranges::count(job.journaled.tasks, TaskState::kFailed, &TaskRow::state) >= max_failed_tasks;
+}
+
 }  // namespace
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
@@ -185,6 +191,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
+  if (previous.state == TaskState::kSaving && row.committed_attempt == 0) job.discard_times[task] = turn_time_;
   if (previous.state == TaskState::kSaving && job.has_dropped_copies) {
     for (const ObjectIndex output : job.list_outputs(task)) {
       if (replicas_.count_durable_copies(record.job(), output, job.get_content(output)) < 2)
@@ -257,8 +264,10 @@ std::optional<uint32_t> PromiseChecker::find_healthy_holder(const JobHistory& jo
 }
 
 std::optional<TimeUs> PromiseChecker::find_holder_silence(const JobHistory& job, ObjectIndex object) const {
-  const std::optional<TimeUs> time = replicas_.find_last_certain_contact(
-      job.journaled.id, object, job.get_content(object), job.get_last_unneeded_time(object));
+  const TimeUs last_delete_time =
+      std::max(job.get_last_unneeded_time(object), job.get_discard_time(job.graph.get_producer(object)));
+  const std::optional<TimeUs> time =
+      replicas_.find_last_certain_contact(job.journaled.id, object, job.get_content(object), last_delete_time);
   return time ? std::optional(last_event_time_ - *time) : std::nullopt;
 }
 
@@ -392,8 +401,13 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   job.record_release_if_unneeded(object, turn_time_);
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
-  SIMULATION_EXPECT(delivery != Delivery::kAbandoned || job.hold_time || may_be_unrecoverable(job, object),
-                    "promise 3: the result job={} object={} is abandoned without a cause", record.job(), object);
+  // A stopped job reruns nothing. Only its end or its hold gives up a result that has a healthy holder.
+  const auto is_lost_after_stop = [&] {
+    return has_reached_max_failed_tasks(job) && !find_healthy_holder(job, object);
+  };
+  SIMULATION_EXPECT(
+      delivery != Delivery::kAbandoned || job.hold_time || may_be_unrecoverable(job, object) || is_lost_after_stop(),
+      "promise 3: the result job={} object={} is abandoned without a cause", record.job(), object);
 }
 
 void PromiseChecker::apply_error_record(const pb::ErrorRecord& record) {
@@ -415,9 +429,7 @@ void PromiseChecker::check_failure_cause(const JobHistory& job) const {
   };
   const auto is_open_task = [](const TaskRow& row) { return is_open(row.state); };
   const bool is_complete = std::ranges::none_of(job.journaled.tasks, is_open_task) && !has_delivery(Delivery::kPending);
-  const uint32_t max_failed_tasks = job.graph.get_max_failed_tasks();
-  const bool is_stopped =
-      max_failed_tasks > 0 && std::ranges::count_if(job.journaled.tasks, has_failed) >= max_failed_tasks;
+  const bool is_stopped = has_reached_max_failed_tasks(job);
   const bool has_lost_submitter = errors.back().find("were not uploaded") != std::string::npos &&
                                   !job.scenario.has_kept_results &&
                                   get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;

@@ -240,10 +240,10 @@ std::optional<TimeUs> ReplicaHistory::find_last_contact(JobId job, ObjectIndex o
 
 std::optional<TimeUs> ReplicaHistory::find_last_certain_contact(JobId job, ObjectIndex object,
                                                                 const ObjectContent& content,
-                                                                TimeUs last_unneeded_time) const {
+                                                                TimeUs last_delete_time) const {
   std::optional<TimeUs> time;
   for (const Listing& listing : listings_ | std::views::values) {
-    const bool may_have_missed_delete = listing.disconnect_time && *listing.disconnect_time <= last_unneeded_time;
+    const bool may_have_missed_delete = listing.disconnect_time && *listing.disconnect_time <= last_delete_time;
     if (listing.is_lost || listing.may_be_unreachable || may_have_missed_delete) continue;
     const auto is_kept = [&](const ObjectId& id) {
       return !listing.reported_losses.contains(id) && (!listing.has_sent_hello || listing.last_inventory.contains(id));

@@ -56,9 +56,9 @@ class ReplicaHistory {
   // Returns when the scheduler last heard a worker with a listed replica.
   std::optional<TimeUs> find_last_contact(JobId job, ObjectIndex object, const ObjectContent& content) const;
   // Likewise, without the replicas that the scheduler may have dropped without a message: those of a worker that no
-  // peer could reach, and of one that had no connection at `last_unneeded_time`.
+  // peer could reach, and of one that had no connection at `last_delete_time`.
   std::optional<TimeUs> find_last_certain_contact(JobId job, ObjectIndex object, const ObjectContent& content,
-                                                  TimeUs last_unneeded_time) const;
+                                                  TimeUs last_delete_time) const;
 
   void record_fault(const Fault& fault);
   // Whether no fault could have made the worker look lost or unusable at `time`.

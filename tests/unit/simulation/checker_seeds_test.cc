@@ -1,0 +1,22 @@
+// Random seeds with a correct history that the checker has rejected.
+#include <gmock/gmock.h>
+
+#include "simulation/hold_scenario.h"
+#include "simulation/random_scenario.h"
+#include "simulation/simulation.h"
+
+namespace handoff::simulation {
+namespace {
+
+TEST(CheckerSeedsTest, ReplicaOfDiscardedAttemptDoesNotPreventRerun) {
+  EXPECT_EQ(run_simulation(generate_random_scenario(1741001995, std::nullopt)).violation, "");
+}
+
+TEST(CheckerSeedsTest, StoppedJobAbandonsLostResult) {
+  Scenario scenario = generate_random_scenario(1861000781, Focus::kRedundancy);
+  add_held_jobs(scenario);
+  EXPECT_EQ(run_simulation(scenario).violation, "");
+}
+
+}  // namespace
+}  // namespace handoff::simulation
