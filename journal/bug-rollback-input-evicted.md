@@ -15,7 +15,13 @@
   deletes what the second needs, and a rule that keeps the output finishes neither. A cluster keeps it, because a held job can be resumed
   and a deletion cannot be undone (`job_fails_for_unneeded_rollback_input`). A local run evicts it, because no worker can join and its
   failure deletes the output anyway (`local_run_evicts_rollback_input`).
-- **What remains:** A job that keeps a mirrored output in place of a deleted `never` output still waits without a timeout, because a held
-  job would not keep that output.
+- **Second fix:** A job that kept a mirrored output in place of a deleted `never` output still waited without a timeout, because a held
+  job did not keep that output. A job that is held for this reason now keeps every irreplaceable input of a task that can rerun
+  (`tests/faults/test_mirrored_rollback_inputs.py`).
+- **What remains:** If only a lost result caused the rerun, and the results that derive from the `never` output are delivered, the resume
+  skips their tasks and does not take that output over. If the rerun then writes other bytes, the resume fails, and the next one runs the
+  `never` task again (`resume_drops_held_rollback_input`). The fix belongs in the client's choice of skipped tasks, and was not tried.
+- **In the simulator,** the needless failure is 3 of 25,000 seeds of `--hold`, each with one worker: 1900104354, 1900110636 and 1900120644.
+  The check of admission still reports them.
 - **Rejected:** Evicting after the timeout. It finishes the first job, but trades a wait for a loss in the second.
 - **Unchanged:** Without an open rerun, a job that fits may still give up a `never` output that all its consumers have read.

@@ -78,6 +78,7 @@ void apply_job_end(State& state, std::shared_ptr<Job>& job, const pb::JobStatus&
   ended->journaled.final_status = status;
   job->journaled.objects = std::exchange(ended->journaled.objects, {});
   job->journaled.takeover = std::exchange(ended->journaled.takeover, {});
+  job->journaled.adopted_objects = std::exchange(ended->journaled.adopted_objects, {});
   state.live_jobs.erase(status.id());
   state.ended_jobs.push_back(status.id());
   state.retained_task_count += ended->journaled.tasks.size();
@@ -112,6 +113,7 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       return true;
     case pb::JournalRecord::kTakeover:
       job.takeover = record.takeover();
+      job.adopted_objects = {job.takeover.objects().begin(), job.takeover.objects().end()};
       return job.takeover.objects_size() == job.takeover.held_objects_size() &&
              std::ranges::all_of(job.takeover.objects(),
                                  [&](ObjectIndex object) { return object < job.objects.size(); });

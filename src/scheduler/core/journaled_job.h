@@ -1,6 +1,8 @@
 // The journaled state of one job. Everything else about the job is derived from it.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <deque>
 #include <limits>
@@ -103,8 +105,9 @@ struct JournaledJob {
   std::vector<TaskRow> tasks;  // Empty once the graph is released.
   ObjectRows objects;          // Empty once the job has ended.
   pb::JobTotals totals;
-  pb::TakeoverRecord takeover;  // Empty once the job has ended.
-  std::string environment;      // EnvironmentRecord.digests.
+  pb::TakeoverRecord takeover;                       // Empty once the job has ended.
+  absl::flat_hash_set<ObjectIndex> adopted_objects;  // An index of takeover.objects.
+  std::string environment;                           // EnvironmentRecord.digests.
   std::vector<std::string> errors;
   std::deque<pb::JobEvent> events;
   size_t event_bytes = 0;  // The encoded size of `events`.

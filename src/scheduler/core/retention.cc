@@ -99,13 +99,20 @@ bool preserves_never_output(const Job& job, ObjectIndex object) {
          (job.can_recompute(object) ? !can_restore_object(job, object) : job.is_never_output(object));
 }
 
+// Whether a takeover may have adopted a task with rerun=never without its outputs because `object` was stored. A rerun
+// of the producer of `object` could roll back a consumer of those outputs.
+bool is_takeover_precondition(const Job& job, ObjectIndex object) {
+  return job.booking.has_never_task && job.journaled.adopted_objects.contains(object) &&
+         job.graph->get_settings(job.graph->get_producer(object)).rerun == RerunMode::kConsistent;
+}
+
 // Whether the job mirrors its outputs, and the loss of one worker could still cause a rerun that reads the unreferenced
 // `object`. A task reruns if something referenced that derives from it lacks its second copy, or if the rerun of an
 // ancestor rolls it back.
 bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex object) {
   if (!job.mirrors_outputs()) return false;
   const bool is_restorable = can_restore_object(job, object);
-  if (!is_restorable && may_be_rollback_input(job, object)) return true;
+  if ((!is_restorable || is_takeover_precondition(job, object)) && may_be_rollback_input(job, object)) return true;
   absl::flat_hash_set<TaskIndex> visited_tasks;
   std::vector<TaskIndex> stack;
   const auto add_task = [&](TaskIndex task) {
@@ -187,8 +194,10 @@ bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
   // The outputs of a task that is saving are about to count as committed.
   const bool is_valid = row.has_committed() || row.state == TaskState::kSaving || job.is_upload(producer);
   if (get_hold_duration_ms(job) == 0 || !is_valid || row.is_stale || row.is_partial) return false;
+  // The hold has closed the rerun for which the job kept such objects, and a takeover opens it again.
+  const bool is_rollback_input = job.totals.lacks_rollback_space() && is_irreplaceable(job, object);
   const auto may_run_again = [&](TaskIndex consumer) {
-    return job.get_row(consumer).is_unsuccessful() ||
+    return job.get_row(consumer).is_unsuccessful() || (is_rollback_input && job.can_rerun(consumer)) ||
            (!job.can_recompute(object) && job.can_rerun(consumer) &&
             job.components[job.tasks[consumer].component].unsuccessful_count > 0);
   };

@@ -152,11 +152,10 @@ bool is_held_for_reruns(const Job& job, ObjectIndex object) {
 }
 
 // Whether the job stores objects that no stall evicts while its reruns are open. Linear in the job.
-bool has_reserved_rollback_inputs(const State& state, const Job& job, bool ignores_never_outputs = false) {
+bool has_reserved_rollback_inputs(const State& state, const Job& job) {
   return std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
     const Object& entry = job.objects[object];
-    return entry.reference_count == 0 && entry.present_count > 0 &&
-           !(ignores_never_outputs && job.is_never_output(object)) && is_reserved_for_rollback(state, job, object);
+    return entry.reference_count == 0 && entry.present_count > 0 && is_reserved_for_rollback(state, job, object);
   });
 }
 
@@ -202,10 +201,7 @@ bool risk_never_outputs(State& state, Job& job) {
 
 // Fails a job that has long kept inputs for a rollback, and holds it, so that a resume can take those over.
 bool end_wait_for_rollback_space(State& state, Job& job) {
-  // A held job would not keep the outputs that have replaced a deleted one of rerun=never.
-  if (!has_reserved_rollback_inputs(state, job) ||
-      has_reserved_rollback_inputs(state, job, /*ignores_never_outputs=*/true))
-    return false;
+  if (!has_reserved_rollback_inputs(state, job)) return false;
   if (job.space_wait.reserved_since == 0) job.space_wait.reserved_since = state.now;
   if (state.now - job.space_wait.reserved_since < 30 * state.options.lease_us) return false;
   add_job_error(state, job,

@@ -408,8 +408,11 @@ bool awaits_held_copies(const State& state, const Job& job) {
       state.live_workers, [&](WorkerIndex index) { return !state.is_source(state.get_worker(index)); });
   return std::ranges::any_of(
       std::views::iota(ObjectIndex{0}, held_job.graph->get_object_count()), [&](ObjectIndex object) {
-        return held_job.is_never_output(object) && is_kept_for_takeover(held_job, object) &&
-               !has_required_copies(state, held_job, object) &&
+        const bool may_replace_never_output =
+            held_job.totals.lacks_rollback_space() && held_job.can_recompute(object) &&
+            held_job.objects[object].present_count > 0 && is_irreplaceable(held_job, object);
+        return (held_job.is_never_output(object) || may_replace_never_output) &&
+               is_kept_for_takeover(held_job, object) && !has_required_copies(state, held_job, object) &&
                (has_uncertain_worker ||
                 (held_job.objects[object].present_count > 0 && has_free_copy_target(state, held_job, object)));
       });
