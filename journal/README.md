@@ -159,6 +159,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-collect-without-claim](bug-collect-without-claim.md) | `collect` never uploaded kept results without the claim of the submitter |
 | [bug-collector-cannot-reach-holder](bug-collector-cannot-reach-holder.md) | A job never ended if its collector could not reach a result's holder |
 | [bug-collector-ignores-write-errors](bug-collector-ignores-write-errors.md) | The collector confirmed results that were not written |
+| [bug-collector-waits-for-other-tasks](bug-collector-waits-for-other-tasks.md) | Tasks that could not help kept a collector from giving up |
 | [bug-command-line-changes-values](bug-command-line-changes-values.md) | The command line changed or consumed arguments |
 | [bug-command-path-with-delimiters](bug-command-path-with-delimiters.md) | A resume missed a literal path with `=`, `:` or `,` |
 | [bug-compaction-repeats-verification](bug-compaction-repeats-verification.md) | Memory compaction made a worker verify a reference again |
@@ -214,6 +215,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-helper-waits-for-shell](bug-helper-waits-for-shell.md) | `tail --pid $$ &` never ended |
 | [bug-hold-drops-saving-output](bug-hold-drops-saving-output.md) | A held job dropped the output of a task that was saving |
 | [bug-hung-disk-evicts-member](bug-hung-disk-evicts-member.md) | A member left its generation while its disk hung |
+| [bug-idle-connections-lock-out-peers](bug-idle-connections-lock-out-peers.md) | Idle connections without the secret lock peers out (open) |
 | [bug-idle-timeout-deletes-last-copies](bug-idle-timeout-deletes-last-copies.md) | Idle workers left with the last copies of results |
 | [bug-idle-worker-without-scheduler](bug-idle-worker-without-scheduler.md) | An idle worker waited for the scheduler without a limit |
 | [bug-ignored-column-exempts-path](bug-ignored-column-exempts-path.md) | `--ignore-env COLUMN` exempted another column with the same path |
@@ -221,6 +223,8 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-input-copy-takes-space-of-hint](bug-input-copy-takes-space-of-hint.md) | A copy of an input took the space of a disk hint |
 | [bug-input-list-has-encoded-values](bug-input-list-has-encoded-values.md) | `HANDOFF_INPUTS` had encoded or hashed values for `[files]` |
 | [bug-job-exceeds-exec-limits](bug-job-exceeds-exec-limits.md) | Jobs that the kernel cannot execute were accepted |
+| [bug-job-waits-for-copy-of-result](bug-job-waits-for-copy-of-result.md) | A job that fitted one disk waited without end for the second copy of a result |
+| [bug-jobs-that-fit-deadlock](bug-jobs-that-fit-deadlock.md) | Two jobs that each fit the disk deadlock, and one fails for space (open) |
 | [bug-join-of-sheets](bug-join-of-sheets.md) | The join depended on the order of `tables`, and empty keys matched |
 | [bug-large-assignments-close-connection](bug-large-assignments-close-connection.md) | Large assignments made the scheduler close a worker's connection in a loop |
 | [bug-large-record-fails-over](bug-large-record-fails-over.md) | A record of over 256 MiB made a group fail over without end |
@@ -231,17 +235,19 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-local-cluster-access-file](bug-local-cluster-access-file.md) | `cluster start` and `cluster stop` trusted the access file too far |
 | [bug-local-cluster-launcher](bug-local-cluster-launcher.md) | `run --local` hung without its launcher, and an early signal left its directory |
 | [bug-long-rerun-cancelled](bug-long-rerun-cancelled.md) | A long rerun was cancelled at the end of each exclusion |
+| [bug-lookup-crashes-at-exit](bug-lookup-crashes-at-exit.md) | A DNS lookup that failed during the exit crashed the process |
 | [bug-many-blocked-files](bug-many-blocked-files.md) | Blocked reads of many files stopped all transfers of a worker |
 | [bug-member-hangs-at-exit](bug-member-hangs-at-exit.md) | A member hung instead of exiting after a fatal error |
 | [bug-member-journal-is-mounted](bug-member-journal-is-mounted.md) | A member whose `journal/` was a mount point or a symbolic link never rejoined |
 | [bug-memory-measured-wrongly](bug-memory-measured-wrongly.md) | `memory` killed a task for pages that it mapped twice, and missed another |
 | [bug-mirror-copies-unprotected](bug-mirror-copies-unprotected.md) | Mirror copies lacked the protection of the output that they replaced |
+| [bug-mirrored-output-on-one-machine](bug-mirrored-output-on-one-machine.md) | Outputs of a job that mirrors, or is held, stayed on one machine |
 | [bug-missing-journal-deletes-graphs](bug-missing-journal-deletes-graphs.md) | A start without the journal deleted the graphs, and any other file beside them |
 | [bug-misspelled-excluded-value](bug-misspelled-excluded-value.md) | `status!=faild` only warned |
 | [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
 | [bug-octal-job-id](bug-octal-job-id.md) | `cancel 010` cancelled job 8 |
 | [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
-| [bug-omitted-worker-is-awaited](bug-omitted-worker-is-awaited.md) | A job waits for a worker that `cluster start` has left out (open) |
+| [bug-omitted-worker-is-awaited](bug-omitted-worker-is-awaited.md) | A job waits for a worker that `cluster start` has left out |
 | [bug-one-copy-while-peer-is-away](bug-one-copy-while-peer-is-away.md) | An output had one copy while its peer was suspended or restarting (K4) |
 | [bug-only-dates-file-after-index](bug-only-dates-file-after-index.md) | A resume left an index older than its file |
 | [bug-only-mixes-runs](bug-only-mixes-runs.md) | `--only` left results of different runs of a random step |
@@ -258,12 +264,15 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-pending-signal-hides-exit-code](bug-pending-signal-hides-exit-code.md) | Under load, the error of a killed writer was ignored |
 | [bug-placeholder-binding-reads-other-families](bug-placeholder-binding-reads-other-families.md) | `map[role={parent}]` read every family |
 | [bug-purged-directory-readable](bug-purged-directory-readable.md) | A purged `jobs/` was recreated readable by every user |
+| [bug-push-outlasts-upload](bug-push-outlasts-upload.md) | A job hung behind a push that its submitter had abandoned |
 | [bug-put-misses-writers](bug-put-misses-writers.md) | `handoff put` saved a file before its last write |
 | [bug-python-client-changes-values](bug-python-client-changes-values.md) | The Python client changed paths, and lost exit codes and job ids |
 | [bug-python-overrides-bytes](bug-python-overrides-bytes.md) | The Python client's `overrides` refused bytes |
 | [bug-quote-in-ignored-text](bug-quote-in-ignored-text.md) | A double quote in ignored text refused a sheet |
+| [bug-reaper-rules-differ](bug-reaper-rules-differ.md) | A wrapper changed which errors of background processes count |
 | [bug-reconnect-shrinks-disk](bug-reconnect-shrinks-disk.md) | A reconnect made a temporarily full disk count as small for good |
 | [bug-redundancy-waived-for-job](bug-redundancy-waived-for-job.md) | After `disks_full`, a whole job kept one copy (K1) |
+| [bug-refused-thread-aborts](bug-refused-thread-aborts.md) | The programs aborted if they could not start a thread |
 | [bug-rejected-secret-is-retried](bug-rejected-secret-is-retried.md) | A worker kept retrying with a rejected secret |
 | [bug-reopened-log-repeats-never-task](bug-reopened-log-repeats-never-task.md) | A reopened log repeated a task with `rerun = "never"` |
 | [bug-reordered-members](bug-reordered-members.md) | Reordered addresses stopped a group |
@@ -292,6 +301,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-resume-refuses-collected-job](bug-resume-refuses-collected-job.md) | `--resume` refused the same running job after a killed `collect` |
 | [bug-resume-reruns-finished-job](bug-resume-reruns-finished-job.md) | An unchanged resume of a finished job ran tasks again |
 | [bug-resume-sees-change-that-is-none](bug-resume-sees-change-that-is-none.md) | A resume took harmless differences for changes |
+| [bug-resume-waits-for-expired-allocation](bug-resume-waits-for-expired-allocation.md) | A resume waited for a Slurm worker whose directory was deleted |
 | [bug-retry-returns-to-failed-worker](bug-retry-returns-to-failed-worker.md) | Every retry ran on the worker on which the task had failed |
 | [bug-reused-generation-number](bug-reused-generation-number.md) | Two recoveries reached one generation number, and a history was deleted without a copy |
 | [bug-right-results-are-outdated](bug-right-results-are-outdated.md) | An unchanged resume replaced results that were right |
@@ -315,19 +325,22 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-slurm-script-directory](bug-slurm-script-directory.md) | The Slurm script deleted files behind a mount, and left the data of crashed nodes |
 | [bug-slurm-script-options](bug-slurm-script-options.md) | The Slurm script refused worker options and queried another job |
 | [bug-small-leaks](bug-small-leaks.md) | Three small leaks (two are open) |
+| [bug-small-results-cause-mirroring](bug-small-results-cause-mirroring.md) | Jobs mirrored although their waiting tasks fitted |
 | [bug-snapshot-over-2-gib](bug-snapshot-over-2-gib.md) | A snapshot of over 2 GiB could not be restored |
 | [bug-space-failure-without-proof](bug-space-failure-without-proof.md) | Jobs that fit failed for space, or hung |
 | [bug-spinning-leader](bug-spinning-leader.md) | A leader whose scheduler thread spun was not replaced |
 | [bug-stale-reader-of-log](bug-stale-reader-of-log.md) | The reader of a log stayed current after its task ran again |
 | [bug-stale-worker-stops-moved-scheduler](bug-stale-worker-stops-moved-scheduler.md) | A worker that has joined an old copy stops the current scheduler once (open) |
+| [bug-stall-ends-swarm-membership](bug-stall-ends-swarm-membership.md) | A stall of 200 ms ends a worker's membership in a swarm (open) |
 | [bug-stall-stops-too-much](bug-stall-stops-too-much.md) | A stall stopped more work than it had to |
 | [bug-start-on-full-disk](bug-start-on-full-disk.md) | A worker that started on a full file system counted as small |
-| [bug-stopped-job-blocks-upload](bug-stopped-job-blocks-upload.md) | The upload of a new job waits beside a stopped job (open) |
+| [bug-stopped-job-blocks-upload](bug-stopped-job-blocks-upload.md) | The upload of a new job waited beside a stopped job |
 | [bug-stopped-job-drops-result](bug-stopped-job-drops-result.md) | A stopped job deleted its uncollected results when their holder restarted |
 | [bug-stuck-cleanup-blocks-job](bug-stuck-cleanup-blocks-job.md) | A worker that stayed `connecting` blocked its jobs |
 | [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
 | [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delayed a submit by 1.2 leases |
-| [bug-submit-waits-for-hung-mount](bug-submit-waits-for-hung-mount.md) | A submit waits for a hung mount that a command names (open) |
+| [bug-submit-waits-for-hung-mount](bug-submit-waits-for-hung-mount.md) | A submit waited for a hung mount that a command names |
+| [bug-summary-with-first-value-becomes-sample](bug-summary-with-first-value-becomes-sample.md) | A summary row with the first row's value became a sample |
 | [bug-survivor-lacks-records](bug-survivor-lacks-records.md) | Recovery from one survivor can lose the last records |
 | [bug-swarm-downloads-twice](bug-swarm-downloads-twice.md) | The members of a swarm downloaded an object twice after one of them died |
 | [bug-swarm-forgets-owners](bug-swarm-forgets-owners.md) | A swarm on slow links forgot the owners of its ranges |
@@ -347,6 +360,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-test-fills-stale-free-space](bug-test-fills-stale-free-space.md) | A test could not fill its file system |
 | [bug-test-leaves-collector](bug-test-leaves-collector.md) | A test left a detached collector running |
 | [bug-test-port-taken-by-other-program](bug-test-port-taken-by-other-program.md) | Another program took a test's reserved port |
+| [bug-thread-limit-blocks-reconnect](bug-thread-limit-blocks-reconnect.md) | A worker at its thread limit could not reconnect |
 | [bug-torn-tail-on-full-disk](bug-torn-tail-on-full-disk.md) | A torn write that had filled the disk kept the scheduler from starting |
 | [bug-two-summary-rows](bug-two-summary-rows.md) | Two summary rows became samples |
 | [bug-uncollected-result-blocks-admission](bug-uncollected-result-blocks-admission.md) | An uncollected result of two bytes blocked a job that fits |
@@ -358,6 +372,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
 | [bug-unreachable-worker-prevents-stall](bug-unreachable-worker-prevents-stall.md) | An unreachable worker prevented the steps that free disk space |
 | [bug-unrelated-absent-worker](bug-unrelated-absent-worker.md) | An unrelated absent worker let a resume adopt an output without a copy |
+| [bug-unrelated-task-blocks-mirroring](bug-unrelated-task-blocks-mirroring.md) | A task of another job keeps a job from mirroring |
 | [bug-upgrade-after-stopping-workers](bug-upgrade-after-stopping-workers.md) | An upgrade failed a running job if the old workers stopped before the old scheduler |
 | [bug-upgrade-forgets-checks](bug-upgrade-forgets-checks.md) | After an upgrade, a resume reran every check, failed, and replaced right results |
 | [bug-upgrade-keeps-incomplete-results](bug-upgrade-keeps-incomplete-results.md) | Results that 0.3.0 made from a dropped or skipped file stay current |
