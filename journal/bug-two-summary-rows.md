@@ -26,5 +26,6 @@ Test: `RefusesSummaryWithUnitsAndMissingValues`.
 A last row with a unit or a missing value now needs a number that differs from the first row's, and a sum of equal numbers counts only
 for a label with `total`. So `Total,NA,1` below a single sample with 1 is a sample again. Test: `AcceptsMethodsThatAreNamedLikeSummaries`.
 
-**Open.** `total_row_without_numbers_becomes_sample`, found by a tester (a model); 0.4.0 has it too. `Total,NA,NA` and `Total,#DIV/0!,#N/A` as
-last rows become samples, because the rule needs a number in the row. No fix was tried: the earlier extensions each refused a parameter sheet.
+**Without numbers.** A tester (a model) found that `Total,NA,NA` and `Total,#DIV/0!,#N/A` as last rows became samples, as in 0.4.0. The
+exemption for a method without parameters no longer applies to `Total`, and a spreadsheet's errors count as missing values. Test:
+`SampleSheetTest.AcceptsMethodsThatAreNamedLikeSummaries`. A last row `Mean,NA,NA` still passes for a method.

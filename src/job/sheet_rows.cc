@@ -101,9 +101,11 @@ bool has_only_number_characters(const std::string& cell) {
   return cell.find_first_not_of("0123456789.,+-eE% ") == cell.npos;
 }
 
-// Returns `cell` without a unit, as in "3 Gb" or "30x", and an empty string for a missing value such as NA.
+// Returns `cell` without a unit, as in "3 Gb" or "30x", and an empty string for a missing value such as NA or a
+// spreadsheet's error.
 std::string remove_unit(const std::string& cell) {
-  constexpr std::string_view kMissingValues[] = {"na", "n/a", "nan", "null", "none"};
+  constexpr std::string_view kMissingValues[] = {"na",      "n/a",  "nan",   "null",  "none",
+                                                 "#div/0!", "#n/a", "#num!", "#ref!", "#value!"};
   if (std::ranges::count(kMissingValues, absl::AsciiStrToLower(cell)) > 0) return "";
   const auto last_digit = std::find_if(cell.rbegin(), cell.rend(), absl::ascii_isdigit);
   const std::string unit(last_digit.base(), cell.end());
@@ -119,6 +121,9 @@ bool is_summary_label(std::string_view cell) {
                                           "sum",   "average", "mean",     "median"};
   return std::ranges::count(kLabels, normalize_axis_name(cell)) > 0;
 }
+
+// Unlike "sum" and "mean", it names no method.
+bool is_total_label(const std::string& cell) { return absl::AsciiStrToLower(cell).find("total") != cell.npos; }
 
 // These may also name a sample, so they count only next to a summary label.
 bool is_statistic_label(std::string_view cell) {
@@ -177,8 +182,7 @@ void check_no_computed_summary(std::span<const SheetRow> rows, const std::string
       const auto number = parse_rounded_number(remove_unit(row.cells[column]));
       if (!number) continue;
       // A parameter is often a multiple of an earlier value, and "sum" may name a method.
-      const bool is_conclusive =
-          sums[column].has_distinct_numbers || absl::AsciiStrToLower(*label).find("total") != label->npos;
+      const bool is_conclusive = sums[column].has_distinct_numbers || is_total_label(*label);
       if (may_be_summary && is_conclusive && sums[column].is_summarized_by(number->first, number->second)) {
         reject_at(format_location(path, row.line),
                   "the row starts with {} and {} is the sum or mean of the rows above, so it may be a summary; delete "
@@ -241,7 +245,7 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   for (size_t count = rows.size(); count > 1 && is_labelled(rows[count - 1]); --count) {
     const SheetRow& row = rows[count - 1];
     const auto label = find_label(row);
-    if (is_without_parameters(row, rows)) break;
+    if (!is_total_label(*label) && is_without_parameters(row, rows)) break;
     if (label_counts[*label] == 1) {
       reject_at(format_location(path, row.line),
                 "the row starts with {} and no sample follows, so it may be a summary; delete it, or move it up if it "

@@ -115,8 +115,9 @@ TEST(SampleSheetTest, AcceptsMethodsThatAreNamedLikeSummaries) {
   for (const char* rows : {"knn,5,1\nmice,NA,1\nmean,NA,1\nmedian,NA,1", "knn,5,a\nmice,1,a\nmean,NA,NA\nmedian,NA,NA",
                            "zero,NA,1\nknn,5,1\nmice,NA,1\nmean,NA,1", "lstm,64,1\ngcn,64,1\nsum,128,1\ngat,32,1"})
     EXPECT_EQ(get_value(read_cells(std::string("method,x,y\n") + rows)).size(), 5) << rows;
-  for (const char* rows : {"a,M,1\nb,F,1\nTotal,NA,2\nQ1,NA,1", "a,M,1\nb,F,4\nMedian,NA,2",
-                           "a,1,30x\nb,1,20x\nc,1,45x\nMedian,1,30x", "a,M,30x\nb,F,30x\nMean,NA,30x"})
+  for (const char* rows :
+       {"a,M,1\nb,F,1\nTotal,NA,2\nQ1,NA,1", "a,M,1\nb,F,4\nMedian,NA,2", "a,1,1\nb,2,4\nTotal,NA,NA",
+        "a,1,1\nb,2,4\nTotal,#DIV/0!,#N/A", "a,1,30x\nb,1,20x\nc,1,45x\nMedian,1,30x", "a,M,30x\nb,F,30x\nMean,NA,30x"})
     EXPECT_FALSE(read_cells(std::string("sample,x,y\n") + rows).ok()) << rows;
 }
 
