@@ -146,6 +146,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-catch-up-taken-for-hang](bug-catch-up-taken-for-hang.md) | A member took its own catch-up for a hang |
 | [bug-cell-is-also-files-source](bug-cell-is-also-files-source.md) | A replaced file went unnoticed if it was also a source of `[files]` |
 | [bug-check-of-other-bytes](bug-check-of-other-bytes.md) | A resume exited with 0 although its check had not seen the delivered bytes |
+| [bug-checker-rejects-correct-histories](bug-checker-rejects-correct-histories.md) | The simulator's checker rejected two correct histories |
 | [bug-client-descriptors](bug-client-descriptors.md) | A client ran out of descriptors on 160 workers |
 | [bug-client-error-cancels-job](bug-client-error-cancels-job.md) | An error of the client deleted finished results and held outputs |
 | [bug-client-waits-for-closed-port](bug-client-waits-for-closed-port.md) | A client waited for a closed data port without end |
@@ -188,6 +189,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-dotted-key-crash](bug-dotted-key-crash.md) | A dotted key with an escaped quote crashed `validate` |
 | [bug-drain-deletes-retained-copies](bug-drain-deletes-retained-copies.md) | A drain deleted what a job still kept |
 | [bug-drain-fails-job-with-never-task](bug-drain-fails-job-with-never-task.md) | `worker drain` failed a job whose `rerun = "never"` task had to run on that worker |
+| [bug-drain-keeps-needless-replicas](bug-drain-keeps-needless-replicas.md) | A stopped worker keeps replicas that a peer in its handshake also has |
 | [bug-drain-past-kill-deadline](bug-drain-past-kill-deadline.md) | A drain past its `--kill-after` and a job waited for each other |
 | [bug-drain-reserves-unusable-space](bug-drain-reserves-unusable-space.md) | A drain reserved space for a task that could not use it |
 | [bug-drain-trusts-damaged-copy](bug-drain-trusts-damaged-copy.md) | A drain deleted the only intact copy |
@@ -223,7 +225,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-input-copy-takes-space-of-hint](bug-input-copy-takes-space-of-hint.md) | A copy of an input took the space of a disk hint |
 | [bug-input-list-has-encoded-values](bug-input-list-has-encoded-values.md) | `HANDOFF_INPUTS` had encoded or hashed values for `[files]` |
 | [bug-job-exceeds-exec-limits](bug-job-exceeds-exec-limits.md) | Jobs that the kernel cannot execute were accepted |
-| [bug-job-waits-for-copy-of-result](bug-job-waits-for-copy-of-result.md) | A job that fitted one disk waited without end for the second copy of a result |
+| [bug-job-waits-for-copy-of-result](bug-job-waits-for-copy-of-result.md) | A job that fits one disk waits without end for the second copy of a result (open) |
 | [bug-jobs-that-fit-deadlock](bug-jobs-that-fit-deadlock.md) | Two jobs that each fit the disk deadlock, and one fails for space (open) |
 | [bug-join-of-sheets](bug-join-of-sheets.md) | The join depended on the order of `tables`, and empty keys matched |
 | [bug-large-assignments-close-connection](bug-large-assignments-close-connection.md) | Large assignments made the scheduler close a worker's connection in a loop |
@@ -288,6 +290,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-restart-forgets-disk-need](bug-restart-forgets-disk-need.md) | A restart forgot the disk need of a task (K32) |
 | [bug-restored-directory-runs-job-twice](bug-restored-directory-runs-job-twice.md) | A resume in a restored results directory ran a live job again |
 | [bug-restored-scheduler-runs-job-twice](bug-restored-scheduler-runs-job-twice.md) | After a restore of the scheduler, a resume ran a live job a second time |
+| [bug-result-causes-mirroring](bug-result-causes-mirroring.md) | An uncollected result makes a job mirror although its tasks fit (open) |
 | [bug-result-of-replaced-ancestor](bug-result-of-replaced-ancestor.md) | Results of two versions met after a concurrent job or a move, and current ones were recomputed |
 | [bug-results-in-uploaded-directory](bug-results-in-uploaded-directory.md) | A job whose `[files]` directory contained its results directory always failed |
 | [bug-resume-attaches-to-stopped-job](bug-resume-attaches-to-stopped-job.md) | A resume attached to a job that an incomplete submit had stopped, and failed |
@@ -306,6 +309,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-reused-generation-number](bug-reused-generation-number.md) | Two recoveries reached one generation number, and a history was deleted without a copy |
 | [bug-right-results-are-outdated](bug-right-results-are-outdated.md) | An unchanged resume replaced results that were right |
 | [bug-rollback-dates-file-after-index](bug-rollback-dates-file-after-index.md) | A rollback dated a file after its index |
+| [bug-rollback-fails-job-that-fits](bug-rollback-fails-job-that-fits.md) | A rollback makes a job that fits fail for space (open) |
 | [bug-rollback-input-deleted](bug-rollback-input-deleted.md) | An output with `rerun = "never"` was deleted while an open rerun could still need it |
 | [bug-rollback-input-evicted](bug-rollback-input-evicted.md) | A stall evicted the last copy of a `never` output that a rollback then needed |
 | [bug-sanitizer-file-exceeds-disk-hint](bug-sanitizer-file-exceeds-disk-hint.md) | A sanitizer's temporary file exceeded a task's disk hint |
@@ -350,6 +354,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-takeover-during-promotion](bug-takeover-during-promotion.md) | A takeover deleted a replica that was being promoted or verified |
 | [bug-takeover-of-mirroring-job](bug-takeover-of-mirroring-job.md) | A resume of a held job that mirrors deleted all of its outputs |
 | [bug-takeover-reruns-task-of-current-result](bug-takeover-reruns-task-of-current-result.md) | After a takeover, a task reruns for a result that is current (open) |
+| [bug-takeover-rollback-needs-deleted-output](bug-takeover-rollback-needs-deleted-output.md) | After a takeover, a rollback needed a `never` output that mirroring had deleted |
 | [bug-takeover-rolls-back-never-task](bug-takeover-rolls-back-never-task.md) | A takeover fails when it rolls back an adopted `never` task (open) |
 | [bug-takeover-separates-log-and-reader](bug-takeover-separates-log-and-reader.md) | A takeover kept the reader of a replaced log |
 | [bug-takeover-single-copy](bug-takeover-single-copy.md) | A takeover misjudged an output with one copy (K2) |
