@@ -1,21 +1,11 @@
 """In one seed of the simulator, a resumed job that fits fails for space, because a rollback adds a task to it.
 
-A change to a state machine gives the seed a new history, which can hide the bug. With --control, no job is held.
+A change to a state machine gives the seed a new history, which can hide the bug.
 
 Requires: build/handoff_simulator
 """
 
-import subprocess
+from scenario import run_scenario
+from simulator_seed import find_violation
 
-from scenario import IS_CONTROL, REPOSITORY, run_scenario
-
-
-def show_bug(_cluster):
-    command = [REPOSITORY / "build" / "handoff_simulator", "faults", "--seed", "1950021432"]
-    result = subprocess.run(command + ([] if IS_CONTROL else ["--hold"]), capture_output=True, text=True)
-    output = result.stdout + result.stderr
-    assert "seed_count=1" in output, output
-    return result.returncode != 0 and output
-
-
-run_scenario(show_bug)
+run_scenario(lambda _cluster: find_violation(1950021432, "--hold"))
