@@ -180,3 +180,17 @@ A model that wrote none of these changes read them. It ran the changed tests, bu
 | `7a0f53b` | The generator accepts its temporary directory in graphs | Weaker, and not restored: a graph now stores the paths of its source files. The check concerns the archive, not the product, and the program's directory is still refused |
 | `190d6bc` | 11 attempts after a report of another full device, not 2 | Weaker than `545f150`, whose fix it undoes, and as strict as before it. The count is exact, and a new test covers the reason |
 | `74e3281` | That test no longer asserts the last outcome | Needlessly weaker: only the value had changed. Restored with `disk_full` |
+
+## Checks that changed with the last fixes of 0.5.0
+
+A model that wrote none of these changes read them. No second reader has checked its narrowing of `7f99eae9`.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `7f99eae9` | A worker that has been disconnected since before the discard of an unsaved attempt does not count as a holder | Accepts more, correctly: the scheduler has deleted that replica and could not tell the worker |
+| `7f99eae9` | A job at `max_failed_tasks` may abandon a result without a healthy holder | Accepted more than the documented rule: it counted tasks that had failed for an input, and excused the loss of a `rerun = "never"` result with one worker. Narrowed in both respects |
+| `1ab50a0a` | `JobThatFitsDoesNotWaitForTheSecondCopyOfAResult` is deleted | Weaker, because its fix is undone. `simulated_job_waits_for_second_copy` shows the bug |
+| `64d7aeb6` | `ThirdCopyTest` has 6 files instead of 9, and loses `CopiesFillOverHalfOfTheDisk` and `CopiesYieldBeforeASlowWriterIsKilled` | Weaker where the fix is undone, which `half_full_machine_gets_no_large_copy` shows. Three new tests assert exact attempt and eviction counts |
+| `64d7aeb6` | `CopiesCostAFastWriterOneAttempt` no longer loses the first machine | Weaker: it does not show that the copies return after a killed attempt. It gains a bound on the elapsed time |
+| `8f45ecae` | A process that ends as `grep`, and `grep` piped to `sed` without a reaper, now fail the task | Stricter about incomplete outputs, weaker about needless failures. Four new scripts in `tests/known_bugs` show those |
+| `ba2fac16` | `test_file_that_appears_needs_a_choice` loses its case for a path in a command | Weaker, because that fix is undone. `resume_ignores_command_file_that_appears` shows the bug. The other case is unchanged |

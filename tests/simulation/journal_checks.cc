@@ -32,6 +32,17 @@ bool has_reached_max_failed_tasks(const JobHistory& job) {
          std::ranges::count(job.journaled.tasks, TaskState::kFailed, &TaskRow::state) >= max_failed_tasks;
 }
 
+// As has_reached_max_failed_tasks, but without the tasks that have failed for another reason than their own commands.
+bool is_stopped_by_failed_commands(const JobHistory& job) {
+  const auto is_out_of_retries = [&](TaskIndex task) {
+    const TaskRow& row = job.journaled.tasks[task];
+    return row.state == TaskState::kFailed && row.failure_count > job.graph.get_settings(task).retries;
+  };
+  const uint32_t max_failed_tasks = job.graph.get_max_failed_tasks();
+  return max_failed_tasks > 0 &&
+         std::ranges::count_if(job.graph.get_topological_order(), is_out_of_retries) >= max_failed_tasks;
+}
+
 }  // namespace
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
@@ -403,7 +414,8 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
   // A stopped job reruns nothing. Only its end or its hold gives up a result that has a healthy holder.
   const auto is_lost_after_stop = [&] {
-    return has_reached_max_failed_tasks(job) && !find_healthy_holder(job, object);
+    return is_stopped_by_failed_commands(job) && !find_healthy_holder(job, object) &&
+           job.get_rerun_mode(job.graph.get_producer(object)) != RerunMode::kNever;
   };
   SIMULATION_EXPECT(
       delivery != Delivery::kAbandoned || job.hold_time || may_be_unrecoverable(job, object) || is_lost_after_stop(),
