@@ -1,6 +1,7 @@
 """A rerun has no space beside the last copy of an output with rerun=never, which its rollback would read."""
 
 from fault_cluster import MEGABYTE
+from harness import wait_until
 
 LOST_OUTPUT_BYTES = 12345
 
@@ -40,6 +41,31 @@ def test_job_is_held_and_resumes_on_a_larger_disk(stopped_cluster):
     cluster.add_worker("large", disk_limit=1000 * MEGABYTE)
     cluster.run("run", job, "--results", results, "--resume")
     assert (results / "finish/x").read_text() == "45000000\n"
+    assert (cluster.directory / "fetch-runs").read_text() == "run\n"
+
+
+def test_resume_that_skips_the_consumer_of_the_kept_output_is_refused(stopped_cluster):
+    """Only a result of `split` is lost, and that of `join` is delivered."""
+    cluster = stopped_cluster
+    cluster.start_scheduler("--lease=1s", "--digest-interval=1s")
+    cluster.add_worker("small", disk_limit=90 * MEGABYTE)
+    results = cluster.directory / "results"
+    split, fetch, join, _ = make_job(cluster.directory)
+    job = cluster.write_job([{**split, "results": ["large"]}, fetch, {**join, "results": ["x"]}])
+    cluster.run("submit", job)
+    wait_until(lambda: cluster.get_json("events", 1, "--kind", "rerun"))
+    cluster.run("collect", 1, "--results", results, exit_code=1)
+    assert cluster.get_status(1)["state"] == "held"
+
+    cluster.add_worker("large", disk_limit=1000 * MEGABYTE)
+    error = cluster.run("run", job, "--results", results, "--resume", exit_code=2).stderr
+    assert "this resume would delete fetch/x" in error
+    assert cluster.get_status(1)["state"] == "held"
+
+    (results / "join/x").unlink()
+    cluster.run("run", job, "--results", results, "--resume")
+    assert (results / "join/x").read_text() == "45000000\n"
+    assert (results / "split/large").stat().st_size == LOST_OUTPUT_BYTES
     assert (cluster.directory / "fetch-runs").read_text() == "run\n"
 
 
