@@ -5,10 +5,13 @@
   empty machine, and the loss of the first failed it. A held job's `never` output got no copy on a machine that joined.
 - **Cause:** An output got a third copy, and an eviction cost for it, only once its input was deleted, and nothing queued it then.
   Released inputs filled the other machine and yielded to no third copy. `queue_replication` skipped what is kept for a takeover.
-- **Fix:** Every retained output of a job that mirrors needs a second machine. Its third copy displaces released inputs whose
-  descendants are on two machines. `queue_replication` includes every retained object.
-- **What failed:** Without the displacement, three equal workers still lost the job. With a strict margin, a disk stayed full of inputs
-  whose outputs awaited third copies on that same disk, so such inputs count towards the margin.
+- **Fix:** Every retained output of a job that mirrors needs a second machine. `queue_replication` includes every retained object.
 - **Tests:** `SecondMachineTest`.
-- **Cost:** One more transfer for each such output. A disk that is over half full takes large third copies only in place of
-  released inputs, as [the usual limit](bug-copies-on-one-machine.md) applies otherwise.
+- **Cost:** One more transfer for each such output.
+- **Still open:** [The usual limit](bug-copies-on-one-machine.md) applies, so a disk that released inputs fill over half gets no large
+  third copies, and three equal workers can still lose the job with one machine
+  (`tests/known_bugs/space/released_inputs_block_third_copies.py`).
+- **What failed:** Third copies displaced the released inputs whose descendants were on two machines. With a strict margin, a disk
+  stayed full of inputs whose outputs awaited third copies on that same disk. With such inputs counted towards the margin, third
+  copies filled the disk and a task evicted the input. The rule also missed the inputs of rollbacks, and an output that could never
+  fit used up every scan. It [lost outputs that 0.4.0 keeps](bug-third-copy-evicts-input.md), and was removed.

@@ -17,8 +17,11 @@ struct Victim {
 EvictionCost get_optional_copy_cost(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   if (!worker.has_present_replica(job.get_key(object)) || !is_retained(job, object)) return EvictionCost::kNone;
   if (needs_second_machine(job, object) && spans_two_machines(state, job, object) &&
-      !spans_two_machines(state, job, object, worker.index))
-    return EvictionCost::kSpareCopy;
+      !spans_two_machines(state, job, object, worker.index)) {
+    return job.objects[object].reference_count > 0 && !is_irreplaceable(job, object)
+               ? EvictionCost::kReplaceableSpareCopy
+               : EvictionCost::kSpareCopy;
+  }
   if (job.objects[object].reference_count > 0) return EvictionCost::kNone;
   const bool is_replaceable = !is_irreplaceable(job, object);
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);

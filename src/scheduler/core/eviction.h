@@ -10,6 +10,9 @@ namespace handoff {
 // What is lost with a replica, in ascending order.
 enum class EvictionCost : uint8_t {
   kNone,
+  // The only copy on a second machine of a mirrored output that can still be recomputed. It goes before the input of
+  // that rerun, which may protect other outputs too.
+  kReplaceableSpareCopy,
   // Of an irreplaceable object: the only one on a second machine, a second one that no open task needs, or one that
   // mirroring has released.
   kSpareCopy,

@@ -91,12 +91,6 @@ bool is_third_copy_small(const State& state, WorkerEntry& worker, uint64_t size_
   return leaves_half_free(worker, size_bytes) || copied_bytes <= worker.get_free_bytes() / kFreeBytesPerCopiedByte;
 }
 
-// A task of unknown size may need the rest of the disk, so other third copies only replace released inputs.
-bool has_space_for_third_copy(const State& state, const Job& job, WorkerEntry& worker, uint64_t size_bytes) {
-  return is_third_copy_small(state, worker, size_bytes) ||
-         (job.mirrors_outputs() && size_bytes <= std::min(worker.third_copies.released_bytes, worker.get_free_bytes()));
-}
-
 // Gives an irreplaceable object whose two copies share a machine a third on another.
 void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
   if (!needs_second_machine(job, object) || count_safe_copies(state, job, object) < 2 ||
@@ -115,27 +109,13 @@ void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
     if (!state.is_usable(worker) || has_copy_on_machine(state, job, object, worker)) continue;
-    if (!worker.replicas.contains(key) && !has_space_for_third_copy(state, job, worker, size_bytes)) continue;
+    if (!worker.replicas.contains(key) && !is_third_copy_small(state, worker, size_bytes)) continue;
     if (target == nullptr || get_order(worker) > get_order(*target)) target = &worker;
   }
-  if (target == nullptr && job.mirrors_outputs() && needs_durable_copies(state, job, object)) {
-    const auto index = std::ranges::find_if(state.live_workers, [&](WorkerIndex candidate) {
-      WorkerEntry& worker = state.get_worker(candidate);
-      return state.is_usable(worker) && !has_copy_on_machine(state, job, object, worker) &&
-             evict_released_inputs(state, worker, size_bytes);
-    });
-    if (index != state.live_workers.end()) target = &state.get_worker(*index);
-  }
   if (target == nullptr) return;
-  const bool exceeds_half = !target->replicas.contains(key) && !leaves_half_free(*target, size_bytes);
-  const bool uses_margin = exceeds_half && is_third_copy_small(state, *target, size_bytes);
+  const bool uses_margin = !target->replicas.contains(key) && !leaves_half_free(*target, size_bytes);
   copy_to_target(state, job, object, *target);
-  if (!exceeds_half || !target->replicas.contains(key)) return;
-  if (uses_margin) {
-    target->margin_copy_bytes[job.get_id()] += size_bytes;
-  } else {
-    target->third_copies.released_bytes -= std::min(target->third_copies.released_bytes, size_bytes);
-  }
+  if (uses_margin && target->replicas.contains(key)) target->margin_copy_bytes[job.get_id()] += size_bytes;
 }
 
 bool has_draining_holder(const State& state, const Job& job, ObjectIndex object) {

@@ -18,8 +18,5 @@ inline bool needs_second_machine(const Job& job, ObjectIndex object) {
 // remain. Evicts none if `min_free_bytes` cannot be reached. Returns whether it evicted any.
 bool evict_third_copies(State& state, WorkerEntry& worker, uint64_t min_free_bytes = 0,
                         uint64_t max_free_bytes = UINT64_MAX, std::optional<Key> task = std::nullopt);
-// Makes space for a third copy of `size_bytes` by evicting objects that mirroring has released, if what derives from
-// them is on two machines. Returns whether the copy may start, and evicts none otherwise.
-bool evict_released_inputs(State& state, WorkerEntry& worker, uint64_t size_bytes);
 
 }  // namespace handoff

@@ -160,8 +160,6 @@ using ResourceCounts = absl::btree_map<std::string, uint64_t>;
 struct ThirdCopies {
   TimeUs next_scan_at = 0;  // Until then, `evictable_bytes` is trusted if it is too little.
   uint64_t evictable_bytes = 0;
-  TimeUs next_release_scan_at = 0;  // Limits the rate of evict_released_inputs.
-  uint64_t released_bytes = 0;      // What its last eviction has freed, less the third copies that have used it.
 };
 
 struct WorkerEntry {
