@@ -18,9 +18,7 @@
 - **Second fix:** A job that kept a mirrored output in place of a deleted `never` output still waited without a timeout, because a held
   job did not keep that output. A job that is held for this reason now keeps every irreplaceable input of a task that can rerun
   (`tests/faults/test_mirrored_rollback_inputs.py`).
-- **What remains:** If only a lost result caused the rerun, and the results that derive from the `never` output are delivered, the resume
-  skips their tasks and does not take that output over. If the rerun then writes other bytes, the resume fails, and the next one runs the
-  `never` task again (`resume_drops_held_rollback_input`). The fix belongs in the client's choice of skipped tasks, and was not tried.
+- **Third fix:** A resume that [would delete the kept output](bug-resume-drops-held-rollback-input.md) is refused.
 - **In the simulator,** the needless failure is 3 of 25,000 seeds of `--hold`, each with one worker: 1900104354, 1900110636 and 1900120644.
   The check of admission still reports them.
 - **Rejected:** Evicting after the timeout. It finishes the first job, but trades a wait for a loss in the second.
