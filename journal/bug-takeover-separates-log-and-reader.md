@@ -23,5 +23,14 @@ readers, although a reader that runs can finish on the held log before the rerun
 again, while the consumers of its other outputs stay. The flag covers the whole job, because a reader that reruns needs the logs of other adopted
 tasks too. Refusing the resume was rejected by reasoning: the only way on would be a `cancel`, which deletes the `never` output.
 
-That job's log readers also rerun after a lost worker. By reasoning, if a finished `never` task descends from such a reader, the job can fail as in
-[any such rollback](bug-takeover-rolls-back-never-task.md), instead of keeping a result of the earlier log.
+That job's log readers also rerun after a lost worker.
+
+**Fourth attempt.** A tester, again a model, found that the flag also rolled back readers with `rerun = "never"`. A takeover without any fault
+failed, and the next resume ran that task a second time. Checking only the log's descendants was not enough: a reader's rerun needs its other
+inputs, and the rerun of a random producer failed a `never` task too. `may_roll_back_never_task` now follows both directions. If it reaches a
+`never` task that has started, all readers of that task's logs stay, as in any other job. In a job with the flag, that costs up to one graph
+search for each rerun that changes a log with readers. The test is `tests/integration/test_takeover_never_log_readers.py`.
+
+**Open.** `takeover_separates_log_with_never_reader`: where the readers stay, the delivered log can differ from the one that one of them has read.
+The earlier log is gone and a `never` task cannot follow the new one, so the alternative is to discard that task's output. The search also
+stops the rollback for a producer that would have proved deterministic.

@@ -1,5 +1,7 @@
 #include "scheduler/core/commit.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "scheduler/core/booking.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/journal.h"
@@ -76,11 +78,53 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
   return rows;
 }
 
-// Whether `output` is a log whose readers rerun after it has changed, even if its task has rerun=equivalent.
-bool reruns_log_readers(const Job& job, ObjectIndex output) {
-  const TaskIndex task = job.graph->get_producer(output);
-  return job.journaled.takeover.reruns_log_readers() && !job.graph->get_consumers(output).empty() &&
-         output >= job.graph->get_first_output(task) + job.graph->get_declared_output_count(task);
+// Whether rolling back the committed readers of `logs` could fail a started task with rerun=never. A task that reruns
+// may need a rerun of each producer of its inputs. That can roll back more consumers, unless it has rerun=equivalent.
+bool may_roll_back_never_task(const Job& job, const std::vector<ObjectIndex>& logs) {
+  using Rerun = std::pair<TaskIndex, bool>;  // The task, and whether its consumers may be rolled back.
+  absl::flat_hash_set<Rerun> reruns;
+  std::vector<Rerun> stack;
+  const auto add_rerun = [&](TaskIndex task, bool rolls_back_consumers) {
+    if (reruns.emplace(task, rolls_back_consumers).second) stack.emplace_back(task, rolls_back_consumers);
+  };
+  for (const ObjectIndex log : logs) {
+    for (const TaskIndex reader : job.graph->get_consumers(log)) {
+      if (job.get_row(reader).has_committed() && !job.get_row(reader).is_stale) add_rerun(reader, true);
+    }
+  }
+  const absl::flat_hash_set<Rerun> reader_reruns = reruns;
+  while (!stack.empty()) {
+    const auto [task, rolls_back_consumers] = stack.back();
+    stack.pop_back();
+    if (!job.can_rerun(task)) return true;
+    for (const ObjectIndex input : job.graph->get_inputs(task)) {
+      const TaskIndex producer = job.graph->get_producer(input);
+      // The outputs that are being committed stay for the readers of `logs`.
+      if (producer == job.graph->get_producer(logs.front()) && reader_reruns.contains(Rerun{task, true})) continue;
+      if (!job.is_upload(producer) && job.can_rerun(producer))
+        add_rerun(producer, job.graph->get_settings(producer).rerun != RerunMode::kEquivalent);
+    }
+    if (!rolls_back_consumers) continue;
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+        if (job.get_row(consumer).attempt_count > 0) add_rerun(consumer, true);
+      }
+    }
+  }
+  return false;
+}
+
+// Returns the logs among `changed_outputs` whose readers rerun even if `task` has rerun=equivalent.
+std::vector<ObjectIndex> find_logs_to_roll_back(const Job& job, TaskIndex task,
+                                                const std::vector<ObjectIndex>& changed_outputs) {
+  if (!job.journaled.takeover.reruns_log_readers()) return {};
+  const ObjectIndex first_log = job.graph->get_first_output(task) + job.graph->get_declared_output_count(task);
+  std::vector<ObjectIndex> logs;
+  std::ranges::copy_if(changed_outputs, std::back_inserter(logs), [&](ObjectIndex output) {
+    return output >= first_log && !job.graph->get_consumers(output).empty();
+  });
+  if (may_roll_back_never_task(job, logs)) return {};
+  return logs;
 }
 
 void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry& worker, uint32_t attempt) {
@@ -132,8 +176,8 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   // What descends from a changed output stays newer, even if it keeps its commit or its bytes, as an index may.
   for (const ObjectIndex output : changed_outputs)
     outputs[output - job.graph->get_first_output(task)].modified_at_ns = job.get_object_row(output).modified_at_ns;
-  const bool rolls_back_log_readers =
-      std::ranges::any_of(changed_outputs, [&](ObjectIndex output) { return reruns_log_readers(job, output); });
+  const std::vector<ObjectIndex> rolled_back_logs = find_logs_to_roll_back(job, task, changed_outputs);
+  const bool rolls_back_log_readers = !rolled_back_logs.empty();
   // Like any consumer, the collector gets all results from one attempt, so it keeps only a complete set.
   const bool keeps_results =
       keeps_consumers && !rolls_back_log_readers &&
@@ -141,7 +185,8 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   for (const ObjectIndex output : changed_outputs) {
     if (!keeps_results && job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
     for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-      roll_back_consumer(state, job, consumer, output, keeps_consumers && !reruns_log_readers(job, output));
+      roll_back_consumer(state, job, consumer, output,
+                         keeps_consumers && std::ranges::count(rolled_back_logs, output) == 0);
     }
   }
   if (is_equivalent && (row.is_stale || rolls_back_log_readers) && row.rerun_count > 0) {
