@@ -13,3 +13,10 @@
 - **Limit:** While tasks run anywhere, the collector still waits if its job waits for space, or a job with open tasks has replicas on a full
   worker. The scheduler cannot tell whether those tasks will start and free the space.
   `collector_waits_while_job_lacks_space` shows the first case, in which the undelivered result itself occupies the space.
+
+## Regression: a queued rerun ended the collector
+
+A tester (a model) found that `run` gave up while the rerun was only queued for a busy, reachable worker, if the job's first open task
+awaited a GPU worker. Fix (2) tested only that first task. Now the producer, or a task that must first recompute a lost input of it, must
+fit no worker too. A test of the producer alone would let the collector wait without end if only its ancestor needs the excluded worker.
+**Tests:** `ExcludedProducerTest`, one for each side.

@@ -1,5 +1,7 @@
 #include "scheduler/core/deliveries.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/units.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/health.h"
@@ -98,6 +100,22 @@ WorkerEntry* evict_second_copies(State& state, Job& job, ObjectIndex result) {
   return nullptr;
 }
 
+// Whether `task`, or a task that must first recompute a lost input of it, fits no worker. Skips and extends
+// `visited_tasks`.
+bool is_rerun_blocked(const State& state, const Job& job, TaskIndex task,
+                      absl::flat_hash_set<TaskIndex>& visited_tasks) {
+  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
+    const TaskIndex current_task = stack.back();
+    stack.pop_back();
+    if (!visited_tasks.insert(current_task).second) continue;
+    if (!fits_any_worker(state, job, current_task)) return true;
+    for (const ObjectIndex input : job.get_inputs(current_task)) {
+      if (job.is_lost(input)) stack.push_back(job.graph->get_producer(input));
+    }
+  }
+  return false;
+}
+
 // Returns an excluded worker that has computed a lost result whose rerun fits no other worker, or null.
 WorkerEntry* find_excluded_producer(const State& state, Job& job) {
   const auto is_excluded = [&](WorkerIndex index) {
@@ -106,11 +124,12 @@ WorkerEntry* find_excluded_producer(const State& state, Job& job) {
   };
   if (std::ranges::none_of(state.live_workers, is_excluded) || !waits_for_fitting_worker(state, job)) return nullptr;
   const auto is_lost_result = [&](ObjectIndex output) { return job.is_pending_result(output) && job.is_lost(output); };
+  absl::flat_hash_set<TaskIndex> visited_tasks;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     const TaskRow& row = job.get_row(task);
     const WorkerIndex index = row.committed_worker != kNone ? row.committed_worker : row.worker;
     if (row.has_committed() && index < state.workers.size() && is_excluded(index) &&
-        std::ranges::any_of(job.get_outputs(task), is_lost_result))
+        std::ranges::any_of(job.get_outputs(task), is_lost_result) && is_rerun_blocked(state, job, task, visited_tasks))
       return &state.get_worker(index);
   }
   return nullptr;
