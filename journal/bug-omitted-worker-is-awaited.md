@@ -17,3 +17,10 @@
   `test_omitted_worker_stays_known`.
 - **Limit:** The wait remains if the cluster's directory has moved, or the worker's log was removed too. A job that lacks space
   still waits for the absence timeout before it fails.
+
+## Open: the first start after an upgrade
+
+A tester (a model) stopped a local cluster of 0.4.0 with a live job, and started it under this release with fewer workers. A `rerun = "never"`
+task then waits for the omitted worker, for at most 10 minutes. The record of 0.4.0 has `location_id` 0, so `has_absent_copy_target` cannot match it
+with `--omitted-location`. No fix was tried: to count every record without a location as omitted would also end the wait for a remote worker,
+and leave an irreplaceable output with one copy. The script is `upgrade_with_fewer_workers_stalls_job`.
