@@ -77,7 +77,7 @@ past the conversion, so the third fix refused the next start of all three. The m
 `journal-replaced-*`, with a warning. It does not yield to another journal that was never in a group, because a worker that has joined an old
 backup marks the current journal too.
 
-**Test:** `test_outdated_backup_from_before_the_conversion_yields_to_the_group` and `OutdatedBackupYieldsToItsGroupButNotToAnotherSingleScheduler`.
+**Test:** `test_outdated_backup_from_before_the_conversion_yields_to_the_group_unless_confirmed` and `OutdatedBackupYieldsToItsGroupButNotToAnotherSingleScheduler`.
 
 **Not changed:** The refusal of a single scheduler's directory beside its own old backup. It needs a conversion in which a new member starts
 on that backup instead of an empty directory, and after a snapshot nothing shows that the backup is a prefix. Once one member has the
@@ -88,3 +88,15 @@ group's journal, any backup from before the conversion is accepted.
 `upgrade_chooses_abandoned_journal` starts three directories that 0.4.0 wrote. One has an abandoned history with a higher generation, and it
 replaces the journal of the other two, so the group lacks an acknowledged job. Such directories have no `journal/history` that could show the
 divergence. No fix was tried: a refusal of unequal journals would also refuse the upgrade of a group with a lagging member.
+
+## A confirmed journal yielded to an abandoned group
+
+A tester, which is a model, started all three members with the `--confirm-journal` code of such a backup, and the group's journal replaced it.
+Only a leader read the option, so the fifth fix saw the mark.
+
+**Sixth fix:** A member ignores the mark that its code matches. The members then refuse to choose, as for an unmarked journal. The cases
+`printed` and `wrong` of the test above cover it.
+
+**Open:** An unmarked journal that is not longer than the journal at the conversion counts as an old backup, and so does a confirmed one. It is
+kept as `journal-replaced-*`. A refusal needs a new field in `JournalVersion`, which was not tried. The script is
+`confirmed_short_journal_yields_to_group`.

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "group/generation_files.h"
 #include "journal/journal_directory.h"
+#include "protocol/confirmation_code.h"
 #include "protocol/journal_batch.h"
 
 namespace handoff {
@@ -50,11 +51,13 @@ uint64_t find_cluster_id(std::string_view batch) {
 }
 
 // Updates `version` with the ClusterRecords of a serialized JournalBatch.
-void read_outdated_mark(std::string_view batch, pb::JournalVersion& version) {
+void read_outdated_mark(std::string_view batch, std::string_view confirmation_code, pb::JournalVersion& version) {
   pb::JournalRecord record;
   while (const std::optional<std::string_view> bytes = take_encoded_record(batch)) {
     if (!record.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) break;
-    if (record.has_cluster()) version.set_is_outdated(!record.cluster().outdated_error().empty());
+    if (!record.has_cluster()) continue;
+    version.set_is_outdated(!record.cluster().outdated_error().empty() &&
+                            compute_confirmation_code(record.cluster()) != confirmation_code);
   }
 }
 
@@ -77,7 +80,8 @@ JournalCopy::JournalCopy(const fs::path& state_directory)
       previous_directory_(state_directory / "journal-previous"),
       graphs_(state_directory / "graphs") {}
 
-absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& state_directory) {
+absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& state_directory,
+                                                               std::string_view confirmation_code) {
   std::unique_ptr<JournalCopy> copy(new JournalCopy(state_directory));
   if (std::error_code error; fs::exists(copy->previous_directory_, error) && !fs::exists(copy->directory_, error)) {
     HANDOFF_RETURN_IF_ERROR(rename_durably(copy->previous_directory_, copy->directory_));
@@ -85,10 +89,10 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   HANDOFF_RETURN_IF_ERROR(check_journal_is_renamable(copy->directory_));
   CopyState& state = copy->state_;
   Hasher hasher;
-  const auto read_batch = [&state, &hasher](std::string_view batch, auto...) {
+  const auto read_batch = [&state, &hasher, confirmation_code](std::string_view batch, auto...) {
     if (state.version.generation() == 0) hasher.add_bytes(batch);
     if (state.cluster_id == 0) state.cluster_id = find_cluster_id(batch);
-    if (state.version.generation() == 0) read_outdated_mark(batch, state.version);
+    if (state.version.generation() == 0) read_outdated_mark(batch, confirmation_code, state.version);
     return absl::OkStatus();
   };
   HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(copy->directory_, copy->graphs_));

@@ -64,7 +64,9 @@ struct CopyState {
 // again.
 class JournalCopy {
  public:
-  static absl::StatusOr<std::unique_ptr<JournalCopy>> open(const std::filesystem::path& state_directory);
+  // A journal whose mark matches `confirmation_code` does not count as outdated.
+  static absl::StatusOr<std::unique_ptr<JournalCopy>> open(const std::filesystem::path& state_directory,
+                                                           std::string_view confirmation_code = "");
 
   // The records of all `commands` share one sync. `on_step` runs after each step, which has at most a few syncs.
   absl::Status apply_commands(

@@ -16,7 +16,8 @@ constexpr TimeUs kMaxMemberListAgeUs = 500 * kMillisecond;  // Less than an elec
 
 absl::StatusOr<std::unique_ptr<MemberService>> MemberService::start(MemberOptions options) {
   HANDOFF_ASSIGN_OR_RETURN(EtcdProgram etcd_program, find_etcd_program(options.state_directory / kEtcdLogName));
-  HANDOFF_ASSIGN_OR_RETURN(std::unique_ptr<JournalCopy> copy, JournalCopy::open(options.state_directory));
+  HANDOFF_ASSIGN_OR_RETURN(std::unique_ptr<JournalCopy> copy,
+                           JournalCopy::open(options.state_directory, options.confirmation_code));
   std::unique_ptr<MemberService> service(
       new MemberService(std::move(options), std::move(etcd_program), std::move(copy)));
   HANDOFF_ASSIGN_OR_RETURN(service->listener_,

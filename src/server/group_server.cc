@@ -117,8 +117,10 @@ void release_free_memory() {
 }
 
 absl::Status run_member(const ServerOptions& options, const Access& access) {
-  MemberOptions member{
-      .access = access, .state_directory = options.state_directory, .fsync_delay_us = options.fsync_delay_us};
+  MemberOptions member{.access = access,
+                       .state_directory = options.state_directory,
+                       .fsync_delay_us = options.fsync_delay_us,
+                       .confirmation_code = options.scheduler.confirmation_code};
   HANDOFF_RETURN_IF_ERROR(identify_member(options.listen_address, member));
   HANDOFF_ASSIGN_OR_RETURN(const std::unique_ptr<MemberService> service, MemberService::start(member));
   LeaderSampler sampler;

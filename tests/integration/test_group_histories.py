@@ -5,6 +5,7 @@ import shutil
 import pytest
 from group_harness import MEMBERS, Group
 from harness import TIMEOUT_SECONDS, wait_until
+from test_journal_conflicts import find_code
 from test_state_recovery import (
     HEADER_BYTES,
     finish_job,
@@ -73,7 +74,8 @@ def test_journal_that_a_single_scheduler_found_outdated_supersedes_no_member(gro
     assert [path.parent for path in list_replaced_journals(group)] == [group.directories[lagging]]
 
 
-def test_outdated_backup_from_before_the_conversion_yields_to_the_group(cluster):
+@pytest.mark.parametrize("code_kind", ["none", "wrong", "printed"])
+def test_outdated_backup_from_before_the_conversion_yields_to_the_group_unless_confirmed(cluster, code_kind):
     submit_job(cluster, "early")
     cluster.kill_scheduler()
     group = Group(cluster)
@@ -91,6 +93,14 @@ def test_outdated_backup_from_before_the_conversion_yields_to_the_group(cluster)
     group.start_members(0)
     assert group.processes[0].wait(TIMEOUT_SECONDS) == 1
     assert "is an outdated copy" in cluster.read_log("member-0")
+    if code_kind == "printed":
+        group.arguments += ("--confirm-journal", find_code(cluster.read_log("member-0")))
+        resolve_conflict(group, kept_index=0)
+        assert list_job_names(cluster) == ["early"]
+        assert list_replaced_journals(group) == []
+        return
+    if code_kind == "wrong":
+        group.arguments += ("--confirm-journal", "00000000")
     start_group(group)
     assert list_job_names(cluster) == ["early", "late"]
     assert group.directories[0] in [path.parent for path in list_replaced_journals(group)]

@@ -1,17 +1,10 @@
 #include "scheduler/core/journal_conflicts.h"
 
-#include "base/checksum.h"
+#include "protocol/confirmation_code.h"
 #include "scheduler/core/journal.h"
 
 namespace handoff {
 namespace {
-
-// Differs for each mark, so that an option that stays in a service's file confirms no other copy.
-std::string compute_confirmation_code(const pb::ClusterRecord& cluster) {
-  const std::string mark = fmt::format("{} {} {} {}", cluster.cluster_id(), cluster.conflicting_worker_id(),
-                                       cluster.conflict_position(), cluster.outdated_error());
-  return fmt::format("{:08x}", static_cast<uint32_t>(hash_bytes(mark).low));
-}
 
 std::string describe_conflict(const pb::ClusterRecord& cluster) {
   return fmt::format(
