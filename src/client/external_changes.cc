@@ -135,7 +135,7 @@ class OwnChangeFinder {
   std::set<std::string_view> oversized_paths_;
   std::set<std::string_view> unresponsive_paths_;
   NamedPaths named_paths_;
-  const Ancestry ancestry_;
+  Ancestry ancestry_;
   absl::flat_hash_map<std::string, TaskIndex> producers_;  // Of the changed paths that are results.
 };
 
