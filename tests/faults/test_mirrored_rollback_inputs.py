@@ -1,5 +1,7 @@
 """A rerun has no space beside the mirrored output that has replaced a deleted output with rerun=never."""
 
+import time
+
 from fault_cluster import MEGABYTE, pin_task
 from harness import wait_until
 
@@ -30,14 +32,13 @@ def make_job(directory):
     ]
 
 
-def test_job_is_held_and_its_resume_takes_the_mirrored_output_over(stopped_cluster):
+def test_job_keeps_the_mirrored_output_until_a_larger_worker_joins(stopped_cluster):
     cluster = stopped_cluster
     directory = cluster.directory
-    cluster.start_scheduler("--lease=1s", "--digest-interval=1s")  # The job waits for 30 leases.
+    cluster.start_scheduler("--lease=1s", "--digest-interval=1s")
     cluster.add_worker("staying", disk_limit=90 * MEGABYTE)
     cluster.add_worker("leaving", shape=1, disk_limit=90 * MEGABYTE)
-    job = cluster.write_job(make_job(directory))
-    cluster.run("submit", job)
+    cluster.run("submit", cluster.write_job(make_job(directory)))
     wait_until((directory / "join-started").exists, "join starts")
     cluster.kill_worker("leaving")
 
@@ -48,13 +49,13 @@ def test_job_is_held_and_its_resume_takes_the_mirrored_output_over(stopped_clust
 
     wait_until(cause_rerun, "split has to rerun")
     (directory / "join-may-end").touch()
-    wait_until(lambda: cluster.get_status(1)["state"] != "running", "the wait for space ends", timeout=120)
-    assert cluster.get_status(1)["state"] == "held"
-    results = directory / "results"
-    error = cluster.run("collect", 1, "--results", results, exit_code=1).stderr
-    assert "outputs with rerun=never that a rollback may read" in error
+    reason = "to keep the outputs with rerun=never that a rollback may read"
+    wait_until(lambda: any(reason in note for note in cluster.get_status(1)["notes"]), "status gives the reason")
+    time.sleep(33)  # Longer than the scheduler's timeouts of 30 leases.
+    assert cluster.get_status(1)["state"] == "running"
 
     cluster.add_worker("large", disk_limit=1000 * MEGABYTE)
-    cluster.run("run", job, "--results", results, "--resume")
+    results = directory / "results"
+    cluster.run("collect", 1, "--results", results)
     assert (results / "finish/x").read_text() == "45000000\n"
     assert (directory / "fetch-runs").read_text() == "run\n"

@@ -1,5 +1,7 @@
 """A rerun has no space beside the last copy of an output with rerun=never, which its rollback would read."""
 
+import time
+
 from fault_cluster import MEGABYTE
 from harness import wait_until
 
@@ -26,26 +28,29 @@ def make_job(directory, scratch_megabytes=55):
     return [{"results": ["x"] if task["name"] == "finish" else [], **task} for task in tasks]
 
 
-def test_job_is_held_and_resumes_on_a_larger_disk(stopped_cluster):
+def wait_for_shortage_note(cluster):
+    reason = "to keep the outputs with rerun=never that a rollback may read"
+    wait_until(lambda: any(reason in note for note in cluster.get_status(1)["notes"]), "status gives the reason")
+
+
+def test_job_keeps_the_output_until_a_larger_worker_joins(stopped_cluster):
     cluster = stopped_cluster
-    cluster.start_scheduler("--lease=1s")  # The job waits for 30 leases.
+    cluster.start_scheduler("--lease=1s")
     cluster.add_worker("small", disk_limit=90 * MEGABYTE)
-    results = cluster.directory / "results"
-    job = cluster.write_job(make_job(cluster.directory))
-    cluster.run("submit", job)
-    cluster.run("wait", 1, exit_code=1)
-    error = cluster.run("collect", 1, "--results", results, exit_code=1).stderr
-    assert "outputs with rerun=never that a rollback may read" in error
-    assert cluster.get_status(1)["state"] == "held"
+    cluster.run("submit", cluster.write_job(make_job(cluster.directory)))
+    wait_for_shortage_note(cluster)
+    time.sleep(33)  # Longer than the scheduler's timeouts of 30 leases.
+    assert cluster.get_status(1)["state"] == "running"
 
     cluster.add_worker("large", disk_limit=1000 * MEGABYTE)
-    cluster.run("run", job, "--results", results, "--resume")
+    results = cluster.directory / "results"
+    cluster.run("collect", 1, "--results", results)
     assert (results / "finish/x").read_text() == "45000000\n"
     assert (cluster.directory / "fetch-runs").read_text() == "run\n"
 
 
-def test_resume_that_skips_the_consumer_of_the_kept_output_is_refused(stopped_cluster):
-    """Only a result of `split` is lost, and that of `join` is delivered."""
+def test_job_keeps_the_output_if_only_a_result_is_lost(stopped_cluster):
+    """Only a result of `split` is lost. No collector runs until the larger worker has joined."""
     cluster = stopped_cluster
     cluster.start_scheduler("--lease=1s", "--digest-interval=1s")
     cluster.add_worker("small", disk_limit=90 * MEGABYTE)
@@ -53,17 +58,10 @@ def test_resume_that_skips_the_consumer_of_the_kept_output_is_refused(stopped_cl
     split, fetch, join, _ = make_job(cluster.directory)
     job = cluster.write_job([{**split, "results": ["large"]}, fetch, {**join, "results": ["x"]}])
     cluster.run("submit", job)
-    wait_until(lambda: cluster.get_json("events", 1, "--kind", "rerun"))
-    cluster.run("collect", 1, "--results", results, exit_code=1)
-    assert cluster.get_status(1)["state"] == "held"
+    wait_for_shortage_note(cluster)
 
     cluster.add_worker("large", disk_limit=1000 * MEGABYTE)
-    error = cluster.run("run", job, "--results", results, "--resume", exit_code=2).stderr
-    assert "this resume would delete fetch/x" in error
-    assert cluster.get_status(1)["state"] == "held"
-
-    (results / "join/x").unlink()
-    cluster.run("run", job, "--results", results, "--resume")
+    cluster.run("collect", 1, "--results", results)
     assert (results / "join/x").read_text() == "45000000\n"
     assert (results / "split/large").stat().st_size == LOST_OUTPUT_BYTES
     assert (cluster.directory / "fetch-runs").read_text() == "run\n"

@@ -34,11 +34,10 @@ void close_task(State& state, Job& job, TaskIndex task) {
 }  // namespace
 
 uint64_t get_hold_duration_ms(const Job& job) {
-  constexpr uint64_t kDefaultHoldMs = uint64_t{24} * 3600 * 1000;
+  constexpr uint64_t kIncompleteSubmitHoldMs = uint64_t{24} * 3600 * 1000;
   if (const uint64_t duration_ms = job.graph->get_hold_on_failure_ms(); duration_ms > 0) return duration_ms;
   const bool is_incomplete_takeover = job.journaled.takeover.held_job() != 0 && !job.totals.submit_error().empty();
-  return is_incomplete_takeover || job.totals.has_blocked_upload() || job.totals.lacks_rollback_space() ? kDefaultHoldMs
-                                                                                                        : 0;
+  return is_incomplete_takeover || job.totals.has_blocked_upload() ? kIncompleteSubmitHoldMs : 0;
 }
 
 void hold_job(State& state, Job& job) {

@@ -152,7 +152,6 @@ struct JobUploads {
 // What stalls have decided about a job since its last attempt started.
 struct SpaceWait {
   bool risks_rollback_inputs = false;  // A stall may evict the last copies that an open rerun may come to need.
-  TimeUs reserved_since = 0;           // Since then, it lacks the space that is_reserved_for_rollback withholds.
 };
 
 struct Job {

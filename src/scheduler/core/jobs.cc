@@ -219,10 +219,7 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
     state.outbox.get_effects().released_graphs.push_back(token);
     return *removed_id;
   }
-  Job* held_job = find_held_job(state, job->graph->get_held_job_token());
-  absl::Status status = check_upload_size(state, *job);
-  if (held_job != nullptr) status.Update(check_rollback_inputs_kept(*job, *held_job));
-  if (!status.ok()) {
+  if (absl::Status status = check_upload_size(state, *job); !status.ok()) {
     state.outbox.get_effects().released_graphs.push_back(token);
     return status;
   }
@@ -238,7 +235,7 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
   add_job_event(state, *job, "submitted", kNone,
                 fmt::format("{} tasks", job->counts.open_task_count - job->counts.open_upload_count));
   activate_job(state, *job);
-  if (held_job != nullptr) {
+  if (Job* held_job = find_held_job(state, job->graph->get_held_job_token())) {
     take_over_job(state, *job, *held_job);
     // The next resume must find the adopted outputs, even if this client never binds the job to its directory.
     *state.change_totals(*job).mutable_results_directory() = held_job->totals.results_directory();

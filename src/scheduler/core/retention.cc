@@ -194,10 +194,8 @@ bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
   // The outputs of a task that is saving are about to count as committed.
   const bool is_valid = row.has_committed() || row.state == TaskState::kSaving || job.is_upload(producer);
   if (get_hold_duration_ms(job) == 0 || !is_valid || row.is_stale || row.is_partial) return false;
-  // The hold has closed the rerun for which the job kept such objects, and a takeover opens it again.
-  const bool is_rollback_input = job.totals.lacks_rollback_space() && is_irreplaceable(job, object);
   const auto may_run_again = [&](TaskIndex consumer) {
-    return job.get_row(consumer).is_unsuccessful() || (is_rollback_input && job.can_rerun(consumer)) ||
+    return job.get_row(consumer).is_unsuccessful() ||
            (!job.can_recompute(object) && job.can_rerun(consumer) &&
             job.components[job.tasks[consumer].component].unsuccessful_count > 0);
   };

@@ -199,21 +199,6 @@ bool risk_never_outputs(State& state, Job& job) {
   return job.risks_never_outputs = true;
 }
 
-// Fails a job that has long kept inputs for a rollback, and holds it, so that a resume can take those over.
-bool end_wait_for_rollback_space(State& state, Job& job) {
-  if (!has_reserved_rollback_inputs(state, job)) return false;
-  if (job.space_wait.reserved_since == 0) job.space_wait.reserved_since = state.now;
-  if (state.now - job.space_wait.reserved_since < 30 * state.options.lease_us) return false;
-  add_job_error(state, job,
-                fmt::format("the job does not fit on the workers' disks beside the outputs with rerun=never that a "
-                            "rollback may read: {}. Then continue with --resume{}",
-                            describe_shortage(state, job),
-                            job.totals.results_directory().id() == 0 ? ", after a `handoff collect` of this job" : ""));
-  state.change_totals(job).set_lacks_rollback_space(true);
-  fail_job(state, job);
-  return true;
-}
-
 // A hint may be too high.
 bool undercut_hints(State& /*state*/, Job& job) {
   const TaskIndex task = get_front_task(job);
@@ -497,10 +482,6 @@ bool resolve_shortage(State& state, bool may_fail) {
     if (apply_step(state, jobs, delete_rewritten_outputs) || (may_risk && apply_step(state, jobs, risk_never_outputs)))
       return true;
     if (apply_step(state, jobs, undercut_hints)) return true;
-    const auto keeps_second_copies = [&](const Job* job) { return protects_never_outputs(state, *job); };
-    if (may_fail && !awaits_lost_worker && std::ranges::none_of(jobs, keeps_second_copies) &&
-        std::ranges::any_of(jobs, [&](Job* job) { return end_wait_for_rollback_space(state, *job); }))
-      return true;
     const auto keeps_never_outputs = [&](const Job* job) {
       return protects_never_outputs(state, *job) || has_reserved_rollback_inputs(state, *job);
     };

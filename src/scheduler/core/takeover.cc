@@ -408,61 +408,11 @@ bool awaits_held_copies(const State& state, const Job& job) {
       state.live_workers, [&](WorkerIndex index) { return !state.is_source(state.get_worker(index)); });
   return std::ranges::any_of(
       std::views::iota(ObjectIndex{0}, held_job.graph->get_object_count()), [&](ObjectIndex object) {
-        const bool may_replace_never_output =
-            held_job.totals.lacks_rollback_space() && held_job.can_recompute(object) &&
-            held_job.objects[object].present_count > 0 && is_irreplaceable(held_job, object);
-        return (held_job.is_never_output(object) || may_replace_never_output) &&
-               is_kept_for_takeover(held_job, object) && !has_required_copies(state, held_job, object) &&
+        return held_job.is_never_output(object) && is_kept_for_takeover(held_job, object) &&
+               !has_required_copies(state, held_job, object) &&
                (has_uncertain_worker ||
                 (held_job.objects[object].present_count > 0 && has_free_copy_target(state, held_job, object)));
       });
-}
-
-absl::Status check_rollback_inputs_kept(const Job& job, const Job& held_job) {
-  if (!held_job.totals.lacks_rollback_space()) return absl::OkStatus();
-  absl::flat_hash_map<uint64_t, TaskIndex> tasks;  // By fingerprint.
-  for (TaskIndex task = 0; task < job.tasks.size(); ++task) tasks.emplace(job.graph->get_fingerprint(task), task);
-  const JobGraph& held_graph = *held_job.graph;
-  // The other indexes below are those of `held_job`.
-  const auto find_new_task = [&](TaskIndex task) {
-    const auto entry = tasks.find(held_graph.get_fingerprint(task));
-    return entry == tasks.end() ? kNone : entry->second;
-  };
-  const auto is_remaining = [&](TaskIndex task) {
-    const TaskIndex new_task = find_new_task(task);
-    return new_task != kNone && !job.is_upload(new_task);
-  };
-  const auto is_lost = [&](ObjectIndex output) {
-    return held_job.objects[output].present_count == 0 &&
-           (held_job.get_object_row(output).delivery == Delivery::kAbandoned ||
-            std::ranges::any_of(held_graph.get_consumers(output), is_remaining));
-  };
-  std::vector<TaskIndex> rerun_ancestors(held_job.tasks.size(), kNone);  // A task counts as its own ancestor.
-  for (const TaskIndex task : held_graph.get_topological_order()) {
-    const TaskIndex new_task = find_new_task(task);
-    if (new_task == kNone || !held_job.can_rerun(task) || !held_job.get_row(task).has_committed()) continue;
-    TaskIndex& ancestor = rerun_ancestors[task];
-    for (const ObjectIndex input : held_graph.get_inputs(task))
-      ancestor = std::min(ancestor, rerun_ancestors[held_graph.get_producer(input)]);
-    if (is_remaining(task) && job.graph->get_expected_digest(new_task) != 0 &&
-        std::ranges::any_of(held_job.get_outputs(task), is_lost))
-      ancestor = std::min(ancestor, task);
-    if (ancestor == kNone || !job.is_skipped(new_task)) continue;
-    for (const ObjectIndex input : held_graph.get_inputs(task)) {
-      if (held_job.is_upload(held_graph.get_producer(input)) || held_job.objects[input].present_count == 0 ||
-          held_job.get_object_row(input).delivery == Delivery::kDelivered || !is_irreplaceable(held_job, input))
-        continue;
-      return absl::FailedPreconditionError(fmt::format(
-          "this resume would delete {1}, which cannot be recomputed because of rerun=never. Job {0} is held to keep it "
-          "for task {2}, which must run again if the rerun of {3} writes other bytes. To take it over, move the "
-          "results "
-          "of {2} and of the tasks that depend on it out of the results directory, and resume with those tasks "
-          "selected. To delete it, run `handoff cancel {0}`",
-          held_job.get_id(), held_graph.get_object_name(input), held_graph.get_task_name(task),
-          held_graph.get_task_name(ancestor)));
-    }
-  }
-  return absl::OkStatus();
 }
 
 void take_over_job(State& state, Job& job, const Job& held_job) {

@@ -10,9 +10,6 @@ namespace handoff {
 
 // Whether `job` names a held job that may yet restore the second copy of an output of rerun=never.
 bool awaits_held_copies(const State& state, const Job& job);
-// Returns kFailedPrecondition if `held_job` is held to keep an irreplaceable input for a rollback, and `job` repeats
-// the rerun but skips the consumer of that input. The takeover would delete the input before the rerun shows its bytes.
-absl::Status check_rollback_inputs_kept(const Job& job, const Job& held_job);
 // Requires that no task of `job` has been assigned. The caller ends `held_job` in the same turn.
 void take_over_job(State& state, Job& job, const Job& held_job);
 // Lets the tasks of such jobs start once the holders are back, or after an eighth of a lease. Otherwise the first

@@ -59,9 +59,5 @@ TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoMirroringUnderAHostilePol
 
 TEST(PinnedScenarioTest, PushThatOutlastsItsUploadIsCancelled) { expect_no_violation(2100300547, std::nullopt, true); }
 
-TEST(PinnedScenarioTest, JobThatKeepsRollbackInputsEnds) {
-  for (const uint64_t seed : {1700213664, 1700218872}) expect_no_violation(seed, std::nullopt, true);
-}
-
 }  // namespace
 }  // namespace handoff::simulation
