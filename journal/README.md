@@ -236,6 +236,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-link-target-keeps-marker-file](bug-link-target-keeps-marker-file.md) | A link's target keeps its marker file (open) |
 | [bug-local-cluster-access-file](bug-local-cluster-access-file.md) | `cluster start` and `cluster stop` trusted the access file too far |
 | [bug-local-cluster-launcher](bug-local-cluster-launcher.md) | `run --local` hung without its launcher, and an early signal left its directory |
+| [bug-log-directory-blocks-repair](bug-log-directory-blocks-repair.md) | A log in the results directory blocked the repair of any result |
 | [bug-long-rerun-cancelled](bug-long-rerun-cancelled.md) | A long rerun was cancelled at the end of each exclusion |
 | [bug-lookup-crashes-at-exit](bug-lookup-crashes-at-exit.md) | A DNS lookup that failed during the exit crashed the process |
 | [bug-many-blocked-files](bug-many-blocked-files.md) | Blocked reads of many files stopped all transfers of a worker |
@@ -247,6 +248,8 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-missing-journal-deletes-graphs](bug-missing-journal-deletes-graphs.md) | A start without the journal deleted the graphs, and any other file beside them |
 | [bug-misspelled-excluded-value](bug-misspelled-excluded-value.md) | `status!=faild` only warned |
 | [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
+| [bug-named-result-makes-resume-quadratic](bug-named-result-makes-resume-quadratic.md) | A resume took quadratic time if every task named a result |
+| [bug-never-output-has-one-copy](bug-never-output-has-one-copy.md) | On full disks, the fault of one worker destroys a `never` output (open) |
 | [bug-octal-job-id](bug-octal-job-id.md) | `cancel 010` cancelled job 8 |
 | [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
 | [bug-omitted-worker-is-awaited](bug-omitted-worker-is-awaited.md) | A job waits for a worker that `cluster start` has left out |
@@ -281,6 +284,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-repaired-disk-counts-as-failing](bug-repaired-disk-counts-as-failing.md) | A worker with a repaired disk still counted as no holder |
 | [bug-replaced-journal-without-hard-links](bug-replaced-journal-without-hard-links.md) | A member could not catch up where hard links fail |
 | [bug-replaced-worker-is-awaited](bug-replaced-worker-is-awaited.md) | A job waited 10 minutes for a worker whose directory had been replaced |
+| [bug-report-that-names-result-reruns](bug-report-that-names-result-reruns.md) | Open: a report that names its ancestor's result reruns in every resume |
 | [bug-reproduce-recomputation](bug-reproduce-recomputation.md) | `reproduce` mixed runs, dropped healthy inputs and left a held job |
 | [bug-reproduce-repeats](bug-reproduce-repeats.md) | A repeated `reproduce` installed an outdated input, or was refused |
 | [bug-rerun-env-misses-derived-results](bug-rerun-env-misses-derived-results.md) | `--rerun-env` kept results that were made from outputs of the old value |
@@ -340,6 +344,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-start-on-full-disk](bug-start-on-full-disk.md) | A worker that started on a full file system counted as small |
 | [bug-stopped-job-blocks-upload](bug-stopped-job-blocks-upload.md) | The upload of a new job waited beside a stopped job |
 | [bug-stopped-job-drops-result](bug-stopped-job-drops-result.md) | A stopped job deleted its uncollected results when their holder restarted |
+| [bug-stopped-job-fails-reader](bug-stopped-job-fails-reader.md) | A stopped job reports the reader of a lost result as failed (open) |
 | [bug-stuck-cleanup-blocks-job](bug-stuck-cleanup-blocks-job.md) | A worker that stayed `connecting` blocked its jobs |
 | [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
 | [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delayed a submit by 1.2 leases |
@@ -353,6 +358,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-takeover-dates-file-after-index](bug-takeover-dates-file-after-index.md) | A takeover dated a file after its index |
 | [bug-takeover-during-promotion](bug-takeover-during-promotion.md) | A takeover deleted a replica that was being promoted or verified |
 | [bug-takeover-of-mirroring-job](bug-takeover-of-mirroring-job.md) | A resume of a held job that mirrors deleted all of its outputs |
+| [bug-takeover-repeats-download](bug-takeover-repeats-download.md) | A copy that finishes during a takeover is downloaded again (open) |
 | [bug-takeover-reruns-task-of-current-result](bug-takeover-reruns-task-of-current-result.md) | After a takeover, a task reruns for a result that is current (open) |
 | [bug-takeover-rollback-needs-deleted-output](bug-takeover-rollback-needs-deleted-output.md) | After a takeover, a rollback needed a `never` output that mirroring had deleted |
 | [bug-takeover-rolls-back-never-task](bug-takeover-rolls-back-never-task.md) | A takeover fails when it rolls back an adopted `never` task (open) |
@@ -365,6 +371,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-test-fills-stale-free-space](bug-test-fills-stale-free-space.md) | A test could not fill its file system |
 | [bug-test-leaves-collector](bug-test-leaves-collector.md) | A test left a detached collector running |
 | [bug-test-port-taken-by-other-program](bug-test-port-taken-by-other-program.md) | Another program took a test's reserved port |
+| [bug-third-copy-evicts-input](bug-third-copy-evicts-input.md) | Third copies cost a mirroring job the input of its reruns |
 | [bug-thread-limit-blocks-reconnect](bug-thread-limit-blocks-reconnect.md) | A worker at its thread limit could not reconnect |
 | [bug-torn-tail-on-full-disk](bug-torn-tail-on-full-disk.md) | A torn write that had filled the disk kept the scheduler from starting |
 | [bug-two-summary-rows](bug-two-summary-rows.md) | Two summary rows became samples |
@@ -382,6 +389,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-upgrade-forgets-checks](bug-upgrade-forgets-checks.md) | After an upgrade, a resume reran every check, failed, and replaced right results |
 | [bug-upgrade-keeps-incomplete-results](bug-upgrade-keeps-incomplete-results.md) | Results that 0.3.0 made from a dropped or skipped file stay current |
 | [bug-upgrade-outdates-results](bug-upgrade-outdates-results.md) | An upgrade outdated results although nothing had changed |
+| [bug-upgrade-refuses-edit-after-resume](bug-upgrade-refuses-edit-after-resume.md) | Open: the edit of a step that names its result of 0.4.0 is refused after an unchanged resume too |
 | [bug-upgrade-splits-attempt](bug-upgrade-splits-attempt.md) | Results of one attempt counted as two after an upgrade |
 | [bug-upload-repeats-to-unreachable-worker](bug-upload-repeats-to-unreachable-worker.md) | An upload went to an unreachable worker without end |
 | [bug-vptr-check-needs-descriptors](bug-vptr-check-needs-descriptors.md) | UBSan reported a valid object in a process without descriptors |
