@@ -28,10 +28,10 @@ still decides between two single schedulers' journals, and against a journal tha
 
 A tester, which is a model, found three. In each, the journal that loses is kept as `journal-replaced-*`.
 
-- `ended_copy_supersedes_live_generation`: a single scheduler runs on a stopped member's directory while the other two continue. Its
+- A single scheduler runs on a stopped member's directory while the other two continue. Its
   journal supersedes every position of the generation that it ended, because the position at which it began is not stored. 0.4.0 chose correctly.
-- `diverged_single_journal_wins_restart`: a journal without a generation is ordered by position alone, so the longer of two diverged ones wins.
-- `stale_reservation_confirms_abandoned_journal`: a member keeps the `group-generation` of an abandoned history after it has fetched the
+- A journal without a generation is ordered by position alone, so the longer of two diverged ones wins.
+- A member keeps the `group-generation` of an abandoned history after it has fetched the
   current journal, and that number counts as its vote for the abandoned one.
 
 **Third fix:** Each case is now a refusal. A single scheduler's journal does not supersede a longer one of the generation that it ended;

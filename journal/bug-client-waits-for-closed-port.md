@@ -1,6 +1,6 @@
 # A client waited for a closed data port without end
 
-- **Found by:** A fixer (a model), from the code, and then on real processes.
+- **Found by:** A developer (a model), from the code, and then on real processes.
 - **Symptom:** `run` never ended if no reachable worker had space for a result or an upload, or if a result of `rerun = "never"` lay on
   a worker that nobody reached.
 - **Cause:** Copies and reruns were the only remedies, and nothing ended the retries when neither was possible.

@@ -1,6 +1,6 @@
 # Blocked reads of many files stopped all transfers of a worker
 
-- **Found by:** A fixer (a model), from the code, and then on real processes with 32 files whose reads strace delayed.
+- **Found by:** A developer (a model), from the code, and then on real processes with 32 files whose reads strace delayed.
 - **Symptom:** The upload of another job never ended.
 - **Cause:** The data port had a fixed number of disk threads, and each blocked file kept one to four of them.
 - **Fix:** The port starts two further threads for each overdue call, 256 at most. With one for each, a call behind 100 blocked ones

@@ -39,7 +39,7 @@ A tester, which is a model, had incomplete outputs saved through both. No releas
 | Exemption | Wrong answer | Open again |
 |---|---|---|
 | Code 1 of a process that ends as `grep`, whatever it had open | Bash 5.2 executes the check of `(tool > out/x; grep -q END out/x) &` in the subshell's process, so its failure was ignored | `late_grep_filter_fails_task`, `pipe_wrapper_fails_grep_filter` |
-| `sed` beside `grep`, without a wrapper | One sample of `>(grep \| sed > rows; report rows out/x; ...)` excused the later failure of `report` | `grep \| sed` in `grep_pipeline_fails_task` |
+| `sed` beside `grep`, without a wrapper | One sample of `>(grep \| sed > rows; report rows out/x; ...)` excused the later failure of `report` | The failure of `grep \| sed`, which `grep_pipeline_fails_task` shows with `awk` |
 
 A lone `grep` had the second flaw before, so each inspection now revokes the exemption of a subshell that runs another program. One that
 starts and fails between two inspections is still missed, unless it is the subshell's last command.

@@ -1,6 +1,6 @@
 # A worker kept retrying with a rejected secret
 
-**Found by.** A fixer, which is a model, from the code.
+**Found by.** A developer, which is a model, from the code.
 
 **Symptom.** After a change of the secret and a restart of the scheduler, a worker logged one warning and never joined again,
 although its access file had the new secret. A collector exited, and left its job in `collecting`.

@@ -3,7 +3,7 @@
 - **Found by:** A tester (a model). Release 0.4.0 has it too.
 - **Symptom:** `max_failed_tasks` or an incomplete submit had stopped a job, which waited for a collector. Its worker restarted on the same
   directory. The job failed at once, and a result with `rerun = "never"` was deleted without an error that named it.
-- **Cause:** `may_have_collectable_results` waited for silent holders and for the grace period, but not for a holder that was declared lost.
+- **Cause:** The function that is now `await_collectable_results` waited for silent holders and for the grace period, but not for a holder that was declared lost.
 - **Fix:** A stopped job waits for a lost `never` result as a running job does: for `--missing-input-timeout`, which does not run while the
   holder is absent. Then an error names the result.
 - **Second fix:** Another tester (a model) lost a result that derived from a `never` output, and that output, in the same way. The job now

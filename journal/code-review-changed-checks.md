@@ -183,7 +183,7 @@ A model that wrote none of these changes read them. It ran the changed tests, bu
 
 ## Checks that changed with the last fixes of 0.5.0
 
-A model that wrote none of these changes read them. No second reader has checked its narrowing of `7f99eae9`.
+A model that wrote none of these changes read them. The next section covers its narrowing of `7f99eae9`.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -194,3 +194,40 @@ A model that wrote none of these changes read them. No second reader has checked
 | `64d7aeb6` | `CopiesCostAFastWriterOneAttempt` no longer loses the first machine | Weaker: it does not show that the copies return after a killed attempt. It gains a bound on the elapsed time |
 | `8f45ecae` | A process that ends as `grep`, and `grep` piped to `sed` without a reaper, now fail the task | Stricter about incomplete outputs, weaker about needless failures. Four new scripts in `tests/known_bugs` show those |
 | `ba2fac16` | `test_file_that_appears_needs_a_choice` loses its case for a path in a command | Weaker, because that fix is undone. `resume_ignores_command_file_that_appears` shows the bug. The other case is unchanged |
+
+## The remaining changes of 0.5.0
+
+A model that wrote none of these changes read them. It built and ran nothing.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `a2ead1d2` | A stopped job may abandon a lost result only if exhausted retries stopped it, and the producer does not have `rerun = "never"` | Stricter than `7f99eae9`, and still weaker than before that commit. It does not check the documented wait for a result that derives from a `never` output; only `StoppedDerivedResultTest` does |
+| `26e31b3c` | Three tests of a rollback's inputs expect a wait with a note instead of a hold, and no refused resume | As strict for the restored rule: the same results, and one run of the `never` task. The sleep of 33 s precedes an assertion that nothing has changed, so a slow machine cannot fail it |
+| `26e31b3c` | `JobThatKeepsRollbackInputsEnds` is deleted | Weaker, because its fix is undone. Its two seeds wait without end again, and no test runs them. `job_waits_for_unneeded_rollback_input` is restored unchanged |
+| `87d0d2b5` | `MirroredOutputsDisplaceReleasedInputs` is deleted | Weaker, because its fix is undone. `released_inputs_block_third_copies` shows the bug. Three new tests require a finished job after the loss of a machine |
+| `aa8ca74c` | The test of an outdated backup gains a wrong and a matching `--confirm-journal` | Stricter: the earlier case is unchanged |
+| `1a9271d1` | Planted bug `no_rollback` | As strict: its text occurs once, and it still keeps every consumer |
+| `72fe9e7c`, `ef6aa702` | The outcome `disk_full`, eight shell contexts, and no replaced journal during a conflict | Stricter: only additions |
+| `b926b2b8`, `0dac5b34` | Three `upgrade_*` scripts resume stored directories, and `Requires:` takes no variable | Stricter: they were skipped without an earlier release's program. The conditions for the bug are equal. One gains `--ignore-env '*'`, without which a refusal for another `PATH` would pass for a fix |
+| `295efbd5` | `log_pipe_breaks_writers` loses its case `shorter` | As strict: it moved to `shorter_reopened_log_fails_task` |
+| `62e83352` | `failed_subshell_passes_for_grep` runs no program, and `grep_pipeline_fails_task` has `awk` instead of `sed` | Narrowed to what was still open. Since `8f45ecae`, `grep \| sed` without a wrapper is open again; it has the same cause, and no script of its own |
+| `82fd83d7` | `uninterruptible_process_blocks_attempt` names its path absolutely | As strict: the same condition |
+| `82fd83d7`, `1c7c367b`, `85205d56` | The scripts of a hung mount and of a log after a takeover are replaced | Narrowed to `submit_waits_for_hung_mount_in_cell` and `takeover_separates_log_with_never_reader`. The fixed cases have regression tests |
+| `1cd34586` | Two scripts of seeds share `simulator_seed.py` | As strict: the same seeds, options and condition |
+| `4533bf8e`, `8b86f11b`, `6f879305`, `bae777a6` | Further sheets and job sizes | Stricter: every earlier case stays |
+| `1c826ade`, `5da613e7`, `16a96d23`, `241f774d`, `73b990c9`, `c3349d9f` | Parameters of fixtures, the parsing of the Slurm script's options, a new effect and a comment | As strict: the defaults and assertions are equal |
+| `b52c0041` | The archive of 0.5.0 is written again | As strict: that release was not published, and the earlier archives are unchanged |
+
+These promises are weaker:
+
+- `docs/guarantees.md` lists the open bugs that break each promise. It also says that a job without space for a rollback's inputs waits
+  without a time limit. Both describe what the product already did.
+- No job waits for a worker with `--ephemeral`, although a signal has stopped it.
+- A `rerun = "never"` task does not wait for a second copy on a worker that `cluster start` has omitted.
+- Third copies yield to a task, and may stay away for 30 leases.
+- A journal that a worker has marked as outdated yields to a group's, even if the mark is wrong, unless it is confirmed. It is kept as `journal-replaced-*`.
+- A collector also gives up while the job's first open task fits no worker.
+- A conditional assignment no longer hides the use of a column under `set -u`, so more job files are refused.
+- More resumes are refused: for a modified result in a named directory, for a path in `env` that has gained data, and during a hung mount.
+- In a container, a signal to a writer counts after 250 ms instead of 2 s, and `grep` piped to a program other than `sed` or `tee` can fail a task.
+- A directory of `PATH` that has a fallback outdates results when it appears or disappears.

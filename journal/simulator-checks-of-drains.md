@@ -26,7 +26,7 @@ the reservations on a small disk.
 | Hostile 1100200220; with `--hold` 1200701791 | A needless rerun | The checker lacked a documented rule: a rerun that has started in an ancestor outlasts the exclusion of an unreachable holder. Added for such a holder only |
 | `--hold` 1100302059 | A healthy worker is lost | A paused worker missed the `Shutdown` of a requested drain, and drained again for its signal. The checker counted the two as one request |
 | `--unreachable-worker` 1300600102 | An upload never ends | The simulated client reported the failure of a superseded push, which ended the current one. The real client does not, and the model now follows it |
-| `--unreachable-worker` 1200602329, 1300602336 and 1400600419; with `--hold` 1400900148 and 1400902758 | A result is never collected | The product: the only reachable worker has no free space for it, as in `unreachable_result_without_spare_space_hangs` |
+| `--unreachable-worker` 1200602329, 1300602336 and 1400600419; with `--hold` 1400900148 and 1400902758 | A result is never collected | The product: the only reachable worker has no free space for it. The collector [now gives up](bug-client-waits-for-closed-port.md) |
 | Hostile 930002075 | A job of 15 KiB mirrors | The product: admission keeps half a disk free for its unhinted tasks, and another job's uncollected result forbids forcing them. No task is tried, yet the job counts as waiting for space. [Fixed](bug-small-results-cause-mirroring.md) |
 | `--hold --minimal-disks` 1500500600 | Two jobs mirror although each open task fits | The product, with the same cause |
 | The same, 1401400407 | A worker deletes an intact replica | A verification arrived during a takeover's rename, and the simulated store called the unknown id corrupt. The real store does not, and the model now follows it |
