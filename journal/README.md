@@ -384,7 +384,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
 | [bug-unreachable-worker-prevents-stall](bug-unreachable-worker-prevents-stall.md) | An unreachable worker prevented the steps that free disk space |
 | [bug-unrelated-absent-worker](bug-unrelated-absent-worker.md) | An unrelated absent worker let a resume adopt an output without a copy |
-| [bug-unrelated-task-blocks-mirroring](bug-unrelated-task-blocks-mirroring.md) | A task of another job keeps a job from mirroring (open) |
+| [bug-unrelated-task-blocks-mirroring](bug-unrelated-task-blocks-mirroring.md) | A task of another job keeps a job from mirroring |
 | [bug-upgrade-after-stopping-workers](bug-upgrade-after-stopping-workers.md) | An upgrade failed a running job if the old workers stopped before the old scheduler |
 | [bug-upgrade-forgets-checks](bug-upgrade-forgets-checks.md) | After an upgrade, a resume reran every check, failed, and replaced right results |
 | [bug-upgrade-keeps-incomplete-results](bug-upgrade-keeps-incomplete-results.md) | Results that 0.3.0 made from a dropped or skipped file stay current |
