@@ -20,3 +20,6 @@ A tester (a model) found that `run` gave up while the rerun was only queued for 
 awaited a GPU worker. Fix (2) tested only that first task. Now the producer, or a task that must first recompute a lost input of it, must
 fit no worker too. A test of the producer alone would let the collector wait without end if only its ancestor needs the excluded worker.
 **Tests:** `ExcludedProducerTest`, one for each side.
+
+**Also open.** A tester (a model) found `collector_waits_for_excluded_never_input`. `is_rerun_blocked` tests whether each task of the rerun fits a
+worker, but not whether a lost input can be recomputed. No fix was tried.

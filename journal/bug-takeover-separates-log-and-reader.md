@@ -34,3 +34,7 @@ search for each rerun that changes a log with readers. The test is `tests/integr
 **Open.** `takeover_separates_log_with_never_reader`: where the readers stay, the delivered log can differ from the one that one of them has read.
 The earlier log is gone and a `never` task cannot follow the new one, so the alternative is to discard that task's output. The search also
 stops the rollback for a producer that would have proved deterministic.
+
+**Also open.** A tester (a model) found `takeover_separates_log_with_shared_input`, which 0.4.0 has too. `may_roll_back_never_task` assumes that
+each producer of the reader's inputs reruns and writes other bytes, so a deterministic input that a `never` task shares keeps the reader.
+Without that assumption, a random input failed the `never` task. No further fix was tried.
