@@ -28,4 +28,5 @@ for a label with `total`. So `Total,NA,1` below a single sample with 1 is a samp
 
 **Without numbers.** A tester (a model) found that `Total,NA,NA` and `Total,#DIV/0!,#N/A` as last rows became samples, as in 0.4.0. The
 exemption for a method without parameters no longer applies to `Total`, and a spreadsheet's errors count as missing values. Test:
-`SampleSheetTest.AcceptsMethodsThatAreNamedLikeSummaries`. A last row `Mean,NA,NA` still passes for a method.
+`SampleSheetTest.AcceptsMethodsThatAreNamedLikeSummaries`. Another tester (a model) found that such a `Mean,NA` hid a `Total` row
+above it, which is now tested too. A last row `Mean,NA,NA` alone still passes for a method.

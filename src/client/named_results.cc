@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/file.h"
 #include "client/ancestry.h"
 #include "client/named_paths.h"
 #include "client/path_index.h"
@@ -44,50 +43,18 @@ absl::Status check_named_directories(const JobGraph& graph, const std::vector<bo
   return absl::OkStatus();
 }
 
-absl::Status describe_modified_result(std::string_view result_path, std::string_view source) {
-  return absl::AlreadyExistsError(
-      fmt::format("the result {} has been modified, and replacing it would overwrite data in {}, which the job reads "
-                  "or names; delete that result to recompute it, or move it to keep your changes",
-                  result_path, source));
-}
-
-struct NamedDirectory {
-  std::string path;
-  std::set<std::string_view> extensions;  // As in CommandDirectories.
-
-  // Whether the job may read the result at `location`, which is or lies in this directory. A variable may have slashes.
-  bool may_name_result(const std::string& location) const {
-    std::error_code error;
-    return std::ranges::any_of(extensions, [&](auto extension) { return location.find(extension) != location.npos; }) ||
-           !fs::is_regular_file(location, error);
-  }
-};
-
-using NamedDirectories = std::map<std::string, NamedDirectory, std::less<>>;
-
-// Whether a symbolic link in `directory` has `extension` in its name, or `directory` cannot be listed.
-bool may_contain_link(const fs::path& directory, std::string_view extension) {
-  const auto names = list_directory(directory);
-  return !names.ok() || std::ranges::any_of(*names, [&](const std::string& name) {
-    std::error_code error;
-    return name.find(extension) != name.npos && fs::is_symlink(directory / name, error);
-  });
-}
-
 // Returns the directories of `files` and of commands that are or lie in `results_directory`, by their locations.
-NamedDirectories find_named_directories(const JobGraph& graph, const std::vector<pb::ExternalFile>& files,
-                                        const fs::path& results_directory) {
-  NamedDirectories directories;
+std::map<std::string, std::string, std::less<>> find_named_directories(const JobGraph& graph,
+                                                                       const std::vector<pb::ExternalFile>& files,
+                                                                       const fs::path& results_directory) {
+  std::map<std::string, std::string, std::less<>> paths_by_location;
   std::error_code error;
   const std::string prefix = fs::canonical(results_directory, error) / "";
-  if (error) return directories;
-  const auto add_directory = [&](std::string_view path, std::string_view extension = {}) {
+  if (error) return paths_by_location;
+  const auto add_directory = [&](std::string_view path) {
     if (!fs::is_directory(path, error)) return;
     const fs::path location = fs::canonical(path, error);
-    if (!(location / "").native().starts_with(prefix)) return;
-    NamedDirectory& directory = directories[location];
-    if (directory.path.empty()) directory.path = path;
-    directory.extensions.insert(extension.empty() || may_contain_link(location, extension) ? "" : extension);
+    if ((location / "").native().starts_with(prefix)) paths_by_location.emplace(location, path);
   };
   for (const pb::ExternalFile& file : files) add_directory(file.path());
   // A path with a record is in `files`, unless it is missing or its file system does not respond.
@@ -97,11 +64,11 @@ NamedDirectories find_named_directories(const JobGraph& graph, const std::vector
   for (const std::string_view path : paths) add_directory(path);
   // These have not been probed, so only those with a name of `results_directory` may be accessed.
   const std::string given_prefix = (fs::absolute(results_directory, error) / "").lexically_normal();
-  for (const auto& [path, extension] : list_command_directories(graph.get_data())) {
+  for (const std::string_view path : list_command_directories(graph.get_data())) {
     const std::string text = (fs::path(path) / "").lexically_normal();
-    if (text.starts_with(prefix) || text.starts_with(given_prefix)) add_directory(path, extension);
+    if (text.starts_with(prefix) || text.starts_with(given_prefix)) add_directory(path);
   }
-  return directories;
+  return paths_by_location;
 }
 
 // Fails if a task that is not skipped would replace a modified result that is, contains or lies in a named directory.
@@ -122,18 +89,17 @@ absl::Status check_modified_results(const JobGraph& graph, const std::vector<boo
     if (source != sources.end() && !source->first.starts_with(target + "/")) source = sources.end();
     for (std::string_view path = target; source == sources.end();) {
       source = sources.find(path);
-      if (source != sources.end() && !source->second.may_name_result(target)) source = sources.end();
       if (!remove_last_component(path)) break;
     }
     if (source == sources.end() || !has_entry(target)) continue;
     paths.push_back(target);
-    contents_and_sources.emplace_back(record->second.content, source->second.path);
+    contents_and_sources.emplace_back(record->second.content, source->second);
   }
   const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(paths);
   for (size_t index = 0; index < paths.size(); ++index) {
     const auto& [recorded_content, source] = contents_and_sources[index];
     if (!contents[index].ok() || *contents[index] != recorded_content)
-      return describe_modified_result(paths[index], source);
+      return describe_overwritten_source(paths[index], source);
   }
   return absl::OkStatus();
 }
@@ -151,7 +117,7 @@ absl::Status check_new_inputs(const JobGraph& graph,
                               const std::map<std::string, OutdatedResult, std::less<>>& results) {
   if (results.empty()) return absl::OkStatus();
   NamedPaths named_paths(graph);
-  Ancestry ancestry(graph);
+  const Ancestry ancestry(graph);
   absl::Status status;
   for (TaskIndex task = 0; task < graph.get_task_count() && status.ok(); ++task) {
     named_paths.for_each_path(task, [&](std::string_view variable, std::string_view path, bool) {
@@ -226,7 +192,7 @@ absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>&
     const TaskIndex producer = producers[entry->second];
     if (!is_skipped[producer] && intact_indexes.insert(entry->second).second) {
       const absl::StatusOr<ObjectContent> content = hash_uploads({std::string(path)}).front();
-      if (!content.ok() || *content != record.content) return describe_modified_result(path, file.path());
+      if (!content.ok() || *content != record.content) return describe_overwritten_source(path, file.path());
     }
     const auto state = manifest.external_files.find(file.path());
     const bool is_path_recorded = state != manifest.external_files.end();

@@ -173,22 +173,11 @@ bool is_escaped_delimiter(std::string_view text) {
   return index != text.npos && is_in(text[index], "\"'`");
 }
 
-// Returns the literal extension that follows the expansion or pattern at the start of `text`, as in ${sample}_1.log,
-// or an empty string if that is not certain.
-std::string_view find_literal_extension(std::string_view text) {
-  size_t start = 0;
-  while (start < text.size() && (is_word_character(text[start]) || is_in(text[start], "$*{}-"))) ++start;
-  const std::string_view stem = text.substr(0, start);
-  if (!text.substr(start).starts_with('.') || std::ranges::count(stem, '{') != std::ranges::count(stem, '}')) return {};
-  size_t end = start + 1;
-  while (end < text.size() && is_word_character(text[end])) ++end;
-  return end == start + 1 ? std::string_view() : text.substr(start, end - start);
-}
-
 struct CommandPaths {
   std::set<std::string_view> other_paths;
   std::set<std::string_view> written_paths;
-  CommandDirectories directories;
+  std::set<std::string_view>
+      directories;  // Those that precede an expansion or a pattern in a path that is not written.
 };
 
 CommandPaths parse_command_paths(std::string_view arguments) {
@@ -203,7 +192,7 @@ CommandPaths parse_command_paths(std::string_view arguments) {
       const char next = end == text.size() ? '\0' : text[end];
       if (next == '\\' && is_escaped_delimiter(text.substr(end))) target.insert(text.substr(0, end));
       if (is_in(next, "$*?[{") && &target == &paths.other_paths)
-        paths.directories.emplace(text.substr(0, text.rfind('/', end)), find_literal_extension(text.substr(end)));
+        paths.directories.insert(text.substr(0, text.rfind('/', end)));
       if (is_in(next, "$*?[{\\")) break;
       if (!is_in(next, kWordDelimiters) && !is_in(next, kValueDelimiters) && next != '}') continue;
       target.insert(text.substr(0, end));
@@ -348,8 +337,8 @@ std::set<std::string_view> list_command_paths(const GraphData& data) {
   return paths;
 }
 
-CommandDirectories list_command_directories(const GraphData& data) {
-  CommandDirectories paths;
+std::set<std::string_view> list_command_directories(const GraphData& data) {
+  std::set<std::string_view> paths;
   absl::flat_hash_set<StringId> commands;
   for (const TaskTemplate& source : data.templates) {
     if (commands.insert(source.arguments).second)

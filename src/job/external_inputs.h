@@ -37,9 +37,6 @@ std::string make_spelling_key(const GraphData& data, const TaskTemplate& task_te
 void for_each_environment_path(std::string_view environment,
                                absl::FunctionRef<void(std::string_view, std::string_view)> function);
 
-// Pairs of a directory and the extension of the names in it, as /a and .log for /a/$sample.log. Empty: any name.
-using CommandDirectories = std::set<std::pair<std::string_view, std::string_view>>;
-
 // Returns the words of the list `arguments` that are literal absolute paths, without those that it redirects to or
 // passes to `tee` or `touch`, and those of the kernel's file systems. A word with `=`, `,` or `:` gives each
 // path that it may mean.
@@ -47,7 +44,7 @@ std::set<std::string_view> list_command_paths(std::string_view arguments);
 // Does that for every command of `data`.
 std::set<std::string_view> list_command_paths(const GraphData& data);
 // Returns the literal directories of the absolute paths that the commands of `data` compute, as /data of /data/$sample.
-CommandDirectories list_command_directories(const GraphData& data);
+std::set<std::string_view> list_command_directories(const GraphData& data);
 
 // Sets `data->external_files` to the spelling of each column, to each absolute path that is a value of a task or of its
 // `env`, and to each path of list_command_paths that is missing or a regular file. Of the last two kinds, one without

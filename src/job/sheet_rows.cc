@@ -242,10 +242,12 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
     // The labels are the values of a parameter, unless the last row has the only summary label.
     if (label_counts.size() != 1 || !is_summary_label(*find_label(rows.back()))) return;
   }
+  bool precedes_method = false;  // The row, or a later one, is a method without parameters.
   for (size_t count = rows.size(); count > 1 && is_labelled(rows[count - 1]); --count) {
     const SheetRow& row = rows[count - 1];
     const auto label = find_label(row);
-    if (!is_total_label(*label) && is_without_parameters(row, rows)) break;
+    precedes_method |= !is_total_label(*label) && is_without_parameters(row, rows);
+    if (precedes_method && !is_total_label(*label)) continue;
     if (label_counts[*label] == 1) {
       reject_at(format_location(path, row.line),
                 "the row starts with {} and no sample follows, so it may be a summary; delete it, or move it up if it "

@@ -117,7 +117,8 @@ TEST(SampleSheetTest, AcceptsMethodsThatAreNamedLikeSummaries) {
     EXPECT_EQ(get_value(read_cells(std::string("method,x,y\n") + rows)).size(), 5) << rows;
   for (const char* rows :
        {"a,M,1\nb,F,1\nTotal,NA,2\nQ1,NA,1", "a,M,1\nb,F,4\nMedian,NA,2", "a,1,1\nb,2,4\nTotal,NA,NA",
-        "a,1,1\nb,2,4\nTotal,#DIV/0!,#N/A", "a,1,30x\nb,1,20x\nc,1,45x\nMedian,1,30x", "a,M,30x\nb,F,30x\nMean,NA,30x"})
+        "a,1,1\nb,2,4\nTotal,7,9\nMean,NA,NA", "a,1,1\nb,2,4\nTotal,#DIV/0!,#N/A",
+        "a,1,30x\nb,1,20x\nc,1,45x\nMedian,1,30x", "a,M,30x\nb,F,30x\nMean,NA,30x"})
     EXPECT_FALSE(read_cells(std::string("sample,x,y\n") + rows).ok()) << rows;
 }
 
