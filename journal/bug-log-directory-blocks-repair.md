@@ -4,10 +4,8 @@
 
 **Cause.** The literal directory of a path with an expansion counted as read, with everything in it.
 
-**Fix.** If a literal extension follows the expansion, the path protects only directory results and results with that extension in their path. A symbolic link with the extension in that directory protects all results, as before. The refusal says that the result is modified and can be deleted.
+**What failed.** A literal extension after the expansion limited the protection to results with that extension. A tester (a model) showed that a
+resume then replaced a modified result which the command read as `${index%.bai}.bam`. That loss is worse than the refusal, so the rule is undone.
+`test_path_that_may_name_a_modified_result_protects_it` has that case. The test that expected the repair went with the rule.
 
-**Test.** `tests/integration/test_resume_named_directories.py`.
-
-**Cost.** One listing of the directory per extension.
-
-**Open.** `/results/$sample`, as in `mkdir -p`, may be any result, so it still protects all of them (`log_directory_blocks_repair_of_result`).
+**Open.** `log_directory_blocks_repair_of_result`. The refusal says that the result is modified and can be deleted.

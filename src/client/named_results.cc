@@ -43,6 +43,13 @@ absl::Status check_named_directories(const JobGraph& graph, const std::vector<bo
   return absl::OkStatus();
 }
 
+absl::Status describe_modified_result(std::string_view result_path, std::string_view source) {
+  return absl::AlreadyExistsError(
+      fmt::format("the result {} has been modified, and replacing it would overwrite data in {}, which the job reads "
+                  "or names; delete that result to recompute it, or move it to keep your changes",
+                  result_path, source));
+}
+
 // Returns the directories of `files` and of commands that are or lie in `results_directory`, by their locations.
 std::map<std::string, std::string, std::less<>> find_named_directories(const JobGraph& graph,
                                                                        const std::vector<pb::ExternalFile>& files,
@@ -99,7 +106,7 @@ absl::Status check_modified_results(const JobGraph& graph, const std::vector<boo
   for (size_t index = 0; index < paths.size(); ++index) {
     const auto& [recorded_content, source] = contents_and_sources[index];
     if (!contents[index].ok() || *contents[index] != recorded_content)
-      return describe_overwritten_source(paths[index], source);
+      return describe_modified_result(paths[index], source);
   }
   return absl::OkStatus();
 }
@@ -117,7 +124,7 @@ absl::Status check_new_inputs(const JobGraph& graph,
                               const std::map<std::string, OutdatedResult, std::less<>>& results) {
   if (results.empty()) return absl::OkStatus();
   NamedPaths named_paths(graph);
-  const Ancestry ancestry(graph);
+  Ancestry ancestry(graph);
   absl::Status status;
   for (TaskIndex task = 0; task < graph.get_task_count() && status.ok(); ++task) {
     named_paths.for_each_path(task, [&](std::string_view variable, std::string_view path, bool) {
@@ -192,7 +199,7 @@ absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>&
     const TaskIndex producer = producers[entry->second];
     if (!is_skipped[producer] && intact_indexes.insert(entry->second).second) {
       const absl::StatusOr<ObjectContent> content = hash_uploads({std::string(path)}).front();
-      if (!content.ok() || *content != record.content) return describe_overwritten_source(path, file.path());
+      if (!content.ok() || *content != record.content) return describe_modified_result(path, file.path());
     }
     const auto state = manifest.external_files.find(file.path());
     const bool is_path_recorded = state != manifest.external_files.end();

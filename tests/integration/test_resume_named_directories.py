@@ -23,13 +23,10 @@ def check_refusal(cluster, job, results, name):
     assert read_tree(results)[name] == "modified\n"
 
 
-@pytest.mark.parametrize("pattern", ["$sample.log", "align/${sample}_1.log"])
-def test_path_with_another_extension_allows_the_repair_of_a_result(cluster, results, pattern):
-    resume(cluster, deliver_and_modify(cluster, results, pattern), results)
-    assert read_tree(results)["align/x"] == "bam\n"
-
-
-@pytest.mark.parametrize("pattern", ["$sample", "$sample.bam", "align/*.bam", "align/{x.log,x.bam}", "$sample/x.bam"])
+# A command can derive any name from one with another extension, as in ${index%.bai}.bam.
+@pytest.mark.parametrize(
+    "pattern", ["$sample", "$sample.bam", "align/*.bam", "align/*.bai", "align/{x.log,x.bam}", "$sample/x.bam"]
+)
 def test_path_that_may_name_a_modified_result_protects_it(cluster, results, pattern):
     job = deliver_and_modify(cluster, results, pattern, "x.bam")
     check_refusal(cluster, job, results, "align/x.bam")
