@@ -379,6 +379,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-uncollected-result-blocks-stall](bug-uncollected-result-blocks-stall.md) | An uncollected result blocked a job that fits |
 | [bug-undeletable-sandbox](bug-undeletable-sandbox.md) | One undeletable sandbox blocked its worker |
 | [bug-uneven-outputs-fail-job](bug-uneven-outputs-fail-job.md) | A job that fits fails if the outputs of its tasks differ greatly in size (open) |
+| [bug-unexamined-seeds](bug-unexamined-seeds.md) | Failing seeds of the release's last simulator run (open) |
 | [bug-unexplained-unfinished-runs](bug-unexplained-unfinished-runs.md) | Three runs that had not finished, without a known cause |
 | [bug-unkillable-process](bug-unkillable-process.md) | An attempt never ended while a process could not be killed |
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
