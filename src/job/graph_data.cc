@@ -52,6 +52,10 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.delivered_results);
   if (version == 3) return;
   function(data.source_paths);
+  if (version == 4) return;
+  function(data.store_url);
+  function(data.results_url);
+  function(data.results_epoch);
 }
 
 // Returns the stored size of an element. An earlier version has a prefix of the fields.
@@ -135,6 +139,7 @@ class GraphValidator {
                   "input object");
     for (const ExternalFileRecord& file : data_.external_files) get_string(file.path);
     require_valid(data_.source_paths.empty() || data_.source_paths.back() == '\0', "source paths");
+    require_valid(data_.results_epoch.size() == (data_.results_url.empty() ? 0 : 1), "results epoch");
     uint64_t next_object = 0;
     for (const UploadRecord& upload : data_.uploads) {
       require_valid(upload.object >= next_object && upload.object < object_count_, "upload object");

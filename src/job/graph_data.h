@@ -137,6 +137,10 @@ struct GraphData {
   std::vector<UploadRecord> delivered_results;  // Sorted by object.
   // Version 3 of the stored format ends here.
   std::string source_paths;  // A list: the absolute paths of the job file, the sheets and the sources of [files].
+  // Version 4 of the stored format ends here.
+  std::string store_url;                // Without a trailing slash. Empty: the job has no store.
+  std::string results_url;              // Without a trailing slash. Empty: a collector fetches the results.
+  std::vector<uint64_t> results_epoch;  // One element with `results_url`, and otherwise empty.
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};
@@ -191,9 +195,9 @@ struct ResourceCount {
 std::vector<uint64_t> decode_retry_memory(std::string_view list);
 std::vector<ResourceCount> decode_resources(std::string_view list);
 
-inline constexpr uint32_t kGraphVersion = 4;
+inline constexpr uint32_t kGraphVersion = 5;
 
-// Version 3 leaves out `source_paths`. Earlier versions cannot be encoded.
+// An earlier `version` leaves out the later arrays. Versions 1 and 2 cannot be encoded.
 std::string encode_graph(const GraphData& data, uint32_t version = kGraphVersion);
 // Checks the framing, every index and every name. JobGraph::create checks the rest.
 absl::StatusOr<GraphData> decode_graph(std::string_view bytes);

@@ -76,6 +76,10 @@ class JobGraph {
   uint32_t get_max_failed_tasks() const { return data_.job.max_failed_tasks; }
   // How long the job is held instead of failing. 0: it fails at once.
   uint64_t get_hold_on_failure_ms() const { return data_.hold_on_failure_ms.empty() ? 0 : data_.hold_on_failure_ms[0]; }
+  // These three return the fields of GraphData. The epoch requires a results URL.
+  const std::string& get_store_url() const { return data_.store_url; }
+  const std::string& get_results_url() const { return data_.results_url; }
+  uint64_t get_results_epoch() const { return data_.results_epoch[0]; }
   // These three return the fields of a HeldJobTakeover. The last two take logarithmic time.
   const std::string& get_held_job_token() const { return data_.held_job_token; }
   bool is_outdated_in_held_job(TaskIndex task) const {
