@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Prints where the time of a run on several machines went, as Markdown tables.
 
-MACHINES_DIRECTORY has a subdirectory per worker, with `samples.csv` from sample_machine.py and `tasks.log` from the tasks
-of generate_workload.py --log-directory. The machines' clocks must agree.
+MACHINES_DIRECTORY has a subdirectory per worker, with `samples.csv` from sample_machine.py and `tasks.log` from the
+tasks of generate_workload.py --log-directory. The machines' clocks must agree.
 """
 
 from __future__ import annotations
@@ -136,7 +136,7 @@ class Run:
                 total.tasks * (1 - repeated_share)
             ),
             "All busy time, on the same cores, s": self.find_capacity_time(total.busy),
-            "Finished attempts, and repeats among them": f"{len(self.attempts)}, {len(self.attempts) - len(self.end_times)}",
+            "Finished attempts, and repeats": f"{len(self.attempts)}, {len(self.attempts) - len(self.end_times)}",
             "Repeated share of the tasks' run time, %": 100 * repeated_share,
             "Sent, read from disk and written to disk, TB": ", ".join(
                 f"{size / 1e12:.3g}" for size in (total.sent_bytes, total.disk_read_bytes, total.disk_written_bytes)
@@ -153,7 +153,9 @@ class Run:
             waits = list(map(self.get_wait_seconds, attempts))
             latencies = [get_quantile(values, fraction) for values in (run_times, waits) for fraction in (0.5, 0.99)]
             rows.append([phase, len(attempts), half, most, last, last - most, *latencies])
-        header = "Phase | Attempts | Half of the machines done, s | 90% | Last | Tail | Run: median | p99 | Wait: median | p99"
+        header = (
+            "Phase | Attempts | Machines done, s: half | 90% | Last | Tail | Run: median | p99 | Wait: median | p99"
+        )
         print_table(header, rows)
 
     def measure_shares(self, machines: list[Machine], start_seconds: float, end_seconds: float) -> dict[str, float]:
@@ -165,7 +167,8 @@ class Run:
             seconds["Worker: network threads"] += delta.network_threads
             seconds["Worker: disk threads"] += delta.disk_threads
             seconds["Worker: other threads"] += delta.worker - delta.network_threads - delta.disk_threads
-            seconds["Kernel threads and other programs"] += delta.busy - delta.tasks - delta.worker
+            seconds["Network tunnel"] += delta.tunnel
+            seconds["Kernel threads and other programs"] += delta.busy - delta.tasks - delta.worker - delta.tunnel
             seconds["Taken by the host"] += delta.steal
             seconds["Waiting for the disk"] += delta.io_wait
             seconds["Waiting during transfers"] += delta.idle * is_transferring

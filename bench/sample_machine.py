@@ -29,6 +29,7 @@ class Sample(NamedTuple):
     worker: float  # All threads of the worker and of its supervisor.
     network_threads: float
     disk_threads: float
+    tunnel: float  # A program that carries the machine's network traffic.
     received_bytes: float
     sent_bytes: float
     disk_read_bytes: float
@@ -42,7 +43,7 @@ def read_stat(path: Path) -> tuple[str, float, float]:
     return head.partition("(")[2], user + system, child_user + child_system
 
 
-def take_sample(process_directories: list[Path], interface: str) -> Sample:
+def take_sample(process_directories: list[Path], interface: str, tunnel_process_id: int | None) -> Sample:
     with open("/proc/stat") as stream:
         times = [int(word) / os.sysconf("SC_CLK_TCK") for word in stream.readline().split()[1:9]]
     idle, io_wait, steal = times[3], times[4], times[7]
@@ -63,6 +64,7 @@ def take_sample(process_directories: list[Path], interface: str) -> Sample:
         sum(seconds for _, seconds, _ in processes),
         sum(seconds for name, seconds, _ in threads if name == "data-port"),
         sum(seconds for name, seconds, _ in threads if name == "data-disk"),
+        read_stat(Path(f"/proc/{tunnel_process_id}/stat"))[1] if tunnel_process_id else 0,
         int((statistics / "rx_bytes").read_text()),
         int((statistics / "tx_bytes").read_text()),
         sum(int(fields[2]) for fields in disks) * SECTOR_BYTES,
@@ -74,12 +76,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("process_ids", type=int, nargs="+", help="of the worker and of its task-supervisor")
     parser.add_argument("--interface", required=True, help="the network interface that carries the objects")
+    parser.add_argument("--tunnel-process-id", type=int, help="of a program that implements the interface")
     parser.add_argument("--interval-seconds", type=float, default=0.5)
     arguments = parser.parse_args()
     process_directories = [Path(f"/proc/{process_id}") for process_id in arguments.process_ids]
     print(*Sample._fields, sep=",")
     while all(directory.exists() for directory in process_directories):
-        sample = take_sample(process_directories, arguments.interface)
+        sample = take_sample(process_directories, arguments.interface, arguments.tunnel_process_id)
         print(*(round(value, 2) for value in sample), sep=",", flush=True)
         time.sleep(arguments.interval_seconds)
 
