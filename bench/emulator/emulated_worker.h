@@ -65,6 +65,11 @@ class EmulatedWorker {
   // Fake tasks make no explicit puts, and fake replicas are never corrupt.
   void apply_effect(const worker::AcknowledgePut&) {}
   void apply_effect(const worker::VerifyReplica&) {}
+  // No emulated job has a store or a results URL.
+  void apply_effect(const worker::StoreCopy&) {}
+  void apply_effect(const worker::DeleteStored&) {}
+  void apply_effect(const worker::ExportResults&) {}
+  void apply_effect(const worker::CancelOrder&) {}
 
   asio::io_context& io_context_;
   Fleet& fleet_;

@@ -52,6 +52,14 @@ class WorkerHost {
   void apply_effect(const SendFrame& effect);
   void apply_effect(const SaveIdentity& effect);
   void apply_effect(const SetLease& effect);
+  // No scheduler sends storage orders yet.
+  void apply_effect(const StoreCopy& effect) { refuse_order(effect.order); }
+  void apply_effect(const DeleteStored& effect) { refuse_order(effect.order); }
+  void apply_effect(const ExportResults& effect) { refuse_order(effect.order); }
+  void apply_effect(const CancelOrder& /*effect*/) {}
+  void refuse_order(OrderKey order) {
+    loop_.post_event(OrderFinished{order, pb::StorageFinished::FAILURE_REFUSED, "the worker has no storage"});
+  }
   void apply_effect(const Log& effect);
   void apply_effect(const Exit& effect);
   void handle_frame(std::string_view frame);

@@ -98,9 +98,11 @@ struct StartDownload {
   ObjectId id;
   uint64_t token = 0;
   ObjectContent content;
-  std::string source_address;  // Empty: a client will push the bytes.
+  std::string source_address;  // Empty, like `source_url`: a client will push the bytes.
   uint64_t source_worker_id = 0;
-  bool is_cache = false;  // Without a SyncReplica, the host does not list the replica after a restart.
+  bool is_cache = false;   // Without a SyncReplica, the host does not list the replica after a restart.
+  std::string source_url;  // As in pb::Fetch, like the next field.
+  bool is_source_result = false;
 };
 
 // Lets a running download take bytes from further holders for a short time. The host may ignore it. No answer.
@@ -161,6 +163,33 @@ struct CheckEnvironment {
   uint64_t check_index = 0;
 };
 
+// Writes a replica to `url`, as pb::StoreCopy says. Answer: OrderFinished.
+struct StoreCopy {
+  OrderKey order = 0;
+  ObjectId id;
+  ObjectContent content;
+  std::string url;
+};
+
+// As pb::DeleteStored says. Answer: OrderFinished.
+struct DeleteStored {
+  OrderKey order = 0;
+  std::vector<std::string> urls;
+  std::string prefix_url;
+};
+
+// As pb::ExportResults says. Answer: OrderFinished.
+struct ExportResults {
+  OrderKey order = 0;
+  std::shared_ptr<const pb::ExportResults> request;
+  std::vector<ObjectId> replicas;  // The local replica for each of request->results().
+};
+
+// Hastens the OrderFinished of a StoreCopy or an ExportResults, even during an outage. It may already be on its way.
+struct CancelOrder {
+  OrderKey order = 0;
+};
+
 // For the operator.
 struct Log {
   std::string line;
@@ -172,9 +201,10 @@ struct Exit {
   std::string message;
 };
 
-using Effect = std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt,
-                            KillAttempt, GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload,
-                            SyncReplica, VerifyReplica, DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit,
-                            OfferSources, RenameReplica, JoinSwarm, StartProbe, CheckEnvironment>;
+using Effect =
+    std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt, KillAttempt,
+                 GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica, VerifyReplica,
+                 DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources, RenameReplica, JoinSwarm,
+                 StartProbe, CheckEnvironment, StoreCopy, DeleteStored, ExportResults, CancelOrder>;
 
 }  // namespace handoff::worker

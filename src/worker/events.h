@@ -14,6 +14,8 @@ namespace handoff::worker {
 
 // Names one assignment within one worker process: 1, 2, ... Unlike an AttemptId, it is never reused.
 using SandboxId = uint64_t;
+// Names one storage order within one worker process: 1, 2, ...
+using OrderKey = uint64_t;
 
 struct Connected {
   std::string data_address;  // As in pb::Hello.
@@ -118,6 +120,14 @@ struct DownloadFailed {
   ObjectId id;
   uint64_t token = 0;  // From StartDownload. A failure with an outdated token is ignored.
   pb::FetchFailed::Cause cause = pb::FetchFailed::CAUSE_UNREACHABLE;
+  std::string message;  // With StartDownload::source_url.
+};
+
+// The host no longer reads the order's replicas, and starts no further write for it.
+struct OrderFinished {
+  OrderKey order = 0;
+  pb::StorageFinished::Failure failure = pb::StorageFinished::FAILURE_NONE;
+  std::string message;
 };
 
 struct ProbeFinished {
@@ -193,6 +203,6 @@ using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved
                            SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
                            ReplicaSynced, ReplicaRenamed, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted,
                            JobDirectoryRemoved, DiskScanned, StatisticsUpdated, EnvironmentChanged, DiskProbed,
-                           DrainRequested, BackgroundProcessesChanged, ProbeFinished>;
+                           DrainRequested, BackgroundProcessesChanged, ProbeFinished, OrderFinished>;
 
 }  // namespace handoff::worker

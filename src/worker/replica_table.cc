@@ -168,6 +168,8 @@ void ReplicaTable::handle_fetch(const pb::Fetch& fetch) {
   }
   if (replica.state >= State::kSyncing) return;
   replica.source_address = fetch.source_address();
+  replica.source_url = fetch.source_url();
+  replica.is_source_result = fetch.is_source_result();
   replica.source_worker_id = fetch.source_worker_id();
   if (replica.has_file) {
     start_download(id, replica);
@@ -212,7 +214,8 @@ void ReplicaTable::start_download(const ObjectId& id, Replica& replica) {
   set_state(id, replica, State::kDownloading);
   replica.token = ++last_token_;
   context_.effects.emplace_back(StartDownload{id, replica.token, replica.content, replica.source_address,
-                                              replica.source_worker_id, replica.is_cache});
+                                              replica.source_worker_id, replica.is_cache, replica.source_url,
+                                              replica.is_source_result});
 }
 
 void ReplicaTable::admit_downloads() {
@@ -233,13 +236,15 @@ void ReplicaTable::admit_downloads() {
   });
 }
 
-void ReplicaTable::fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause) {
+void ReplicaTable::fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause,
+                                 const std::string& message) {
   set_state(id, replica, State::kFailed);
   if (cause == pb::FetchFailed::CAUSE_CORRUPT) replica.received_bytes = 0;
   pb::FetchFailed* report = context_.add_report()->mutable_fetch_failed();
   to_proto(id, report->mutable_id());
   report->set_fetch_id(replica.fetch_id);
   report->set_cause(cause);
+  if (!message.empty()) report->set_message(message);
   report->set_source_worker_id(replica.source_worker_id);
   report->set_received_bytes(replica.received_bytes);
 }
@@ -288,7 +293,7 @@ void ReplicaTable::handle_event(const DownloadVerified& event) {
 void ReplicaTable::handle_event(const DownloadFailed& event) {
   Replica* replica = find_value(replicas_, event.id);
   if (replica == nullptr || replica->state != State::kDownloading || replica->token != event.token) return;
-  fail_download(event.id, *replica, event.cause);
+  fail_download(event.id, *replica, event.cause, event.message);
 }
 
 void ReplicaTable::handle_event(const ReplicaSynced& event) {

@@ -89,6 +89,8 @@ class ReplicaTable {
     uint64_t token = 0;
     uint64_t source_worker_id = 0;
     std::string source_address;
+    std::string source_url;
+    bool is_source_result = false;
     uint64_t received_bytes = 0;
     TimeUs started_at_us = 0;
   };
@@ -102,7 +104,8 @@ class ReplicaTable {
 
   void set_state(const ObjectId& id, Replica& replica, State state);
   void start_download(const ObjectId& id, Replica& replica);
-  void fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause);
+  void fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause,
+                     const std::string& message = "");
   void report_completion(const ObjectId& id, const Replica& replica);
   void start_sync(const ObjectId& id);
   // Makes the replica durable: now if it is complete, and otherwise when its download ends.

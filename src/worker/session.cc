@@ -87,6 +87,7 @@ void Worker::dispatch_event(Disconnected /*event*/) {
 
 void Worker::close_session(const std::string& reason) {
   session_state_ = SessionState::kDisconnected;
+  orders_.abandon_orders();
   const TimeUs max_backoff_us =
       lease_us_ > 0 ? std::clamp(lease_us_ / 10, kMinBackoffUs, kMaxBackoffUs) : kMaxBackoffUs;
   backoff_us_ = std::clamp(2 * backoff_us_, kMinBackoffUs, max_backoff_us);

@@ -31,7 +31,7 @@ Worker::Worker(Config config, const DirectoryState& directory, TimeUs now_us)
 void Worker::advance_time(TimeUs now_us) {
   const TimeUs previous_us = std::exchange(context_.now_us, now_us);
   context_.leased_time_us += std::max<TimeUs>(0, std::min(now_us, applied_lease_.deadline_us) - previous_us);
-  if (!attempts_.is_empty()) last_busy_us_ = now_us;
+  if (is_busy()) last_busy_us_ = now_us;
   if (session_state_ == SessionState::kDisconnected || now_us < session_deadline_us_) return;
   context_.effects.emplace_back(Disconnect{});
   close_session(session_state_ >= SessionState::kWelcomed ? "the lease has lapsed" : "the scheduler does not answer");
@@ -68,6 +68,7 @@ std::vector<Effect> Worker::take_effects(TimeUs now_us) {
     attempts_.enforce_timeouts();
     if (now_us < applied_lease_.serving_deadline_us) attempts_.start_attempts();
     replicas_.issue_effects();
+    orders_.issue_effects();
     remove_job_directories();
     // Until now, each Hello has had the earlier environment, which running attempts may have used.
     if (session_state_ == SessionState::kReady && unreported_environment_) {
@@ -84,7 +85,8 @@ std::vector<Effect> Worker::take_effects(TimeUs now_us) {
 
 TimeUs Worker::get_next_deadline() const {
   if (run_state_ == RunState::kExited) return kNever;
-  TimeUs deadline_us = std::min({session_deadline_us_, replicas_.get_next_deadline(), drain_exit_us_});
+  TimeUs deadline_us =
+      std::min({session_deadline_us_, replicas_.get_next_deadline(), orders_.get_next_deadline(), drain_exit_us_});
   if (session_state_ >= SessionState::kWelcomed) deadline_us = std::min(deadline_us, next_heartbeat_us_);
   if (context_.now_us < applied_lease_.deadline_us) deadline_us = std::min(deadline_us, attempts_.get_next_deadline());
   if (session_state_ == SessionState::kReady && context_.reports.messages_size() > 0) {
@@ -176,6 +178,12 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
       context_.add_report()->mutable_digest_result()->set_matches(replicas_.compute_digest() ==
                                                                   message.check_digest().digest());
       return replicas_.start_scan();
+    case pb::SchedulerMessage::kStoreCopy:
+      return orders_.add_order(message.store_copy());
+    case pb::SchedulerMessage::kDeleteStored:
+      return orders_.add_order(message.delete_stored());
+    case pb::SchedulerMessage::kExportResults:
+      return orders_.add_order(std::move(*message.mutable_export_results()));
     case pb::SchedulerMessage::kShutdown:
       return start_shutdown(message.shutdown().keeps_replicas());
     default:
@@ -205,6 +213,7 @@ void Worker::use_job(JobId job) {
 }
 
 void Worker::drop_job(JobId job) {
+  orders_.cancel_job(job);
   if (!context_.jobs.contains(job)) return;
   attempts_.forget_job(job);
   replicas_.remove_job(job);
@@ -243,13 +252,12 @@ void Worker::dispatch_event(IdentitySaved /*event*/) {
 }
 
 bool Worker::is_cleanup_complete() const {
-  return !attempts_.has_forgotten_attempts() && !replicas_.has_pending_deletes() &&
+  return !attempts_.has_forgotten_attempts() && !replicas_.has_pending_deletes() && !orders_.has_cancelled_orders() &&
          std::ranges::all_of(context_.jobs, [](const auto& job) { return job.second == JobDirectoryState::kInUse; });
 }
 
 TimeUs Worker::get_idle_deadline() const {
-  return context_.config.idle_timeout_us > 0 && attempts_.is_empty() ? last_busy_us_ + context_.config.idle_timeout_us
-                                                                     : kNever;
+  return context_.config.idle_timeout_us > 0 && !is_busy() ? last_busy_us_ + context_.config.idle_timeout_us : kNever;
 }
 
 // Returns when an idle worker stops waiting for the scheduler's decision. Each renewal of the lease postpones it.
@@ -310,7 +318,7 @@ void Worker::advance_drain() {
     const bool holds_nothing = attempts_.is_empty() && !replicas_.has_verified_replicas();
     if (holds_nothing && session_state_ == SessionState::kDisconnected) start_shutdown(/*keeps_replicas=*/false);
   }
-  if (run_state_ == RunState::kShuttingDown && is_cleanup_complete()) {
+  if (run_state_ == RunState::kShuttingDown && is_cleanup_complete() && orders_.is_empty()) {
     exit_process(0, context_.jobs.empty()
                         ? "the drain is complete"
                         : "the drain is complete; second copies that no peer can take stay in the worker directory");
@@ -326,6 +334,7 @@ void Worker::start_shutdown(bool keeps_replicas) {
     context_.effects.emplace_back(Disconnect{});
   }
   session_deadline_us_ = kNever;
+  orders_.abandon_orders();
   if (keeps_replicas) return;
   for (const auto& [job, state] : context_.jobs) drop_job(job);
 }

@@ -9,6 +9,7 @@
 #include "worker/context.h"
 #include "worker/effects.h"
 #include "worker/events.h"
+#include "worker/order_table.h"
 #include "worker/replica_table.h"
 
 namespace handoff::worker {
@@ -53,6 +54,7 @@ class Worker {
   void dispatch_event(const DiskScanned& event);
   void dispatch_event(EnvironmentChanged event);
   void dispatch_event(DrainRequested event);
+  void dispatch_event(const OrderFinished& event) { orders_.handle_event(event); }
   void dispatch_event(const ProbeFinished& event) { *context_.add_report()->mutable_probe_finished() = event.result; }
   void handle_message(pb::SchedulerMessage& message);
   void use_job(JobId job);
@@ -60,6 +62,7 @@ class Worker {
   void remove_job_directories();
   void save_identity();
   bool is_cleanup_complete() const;
+  bool is_busy() const { return !attempts_.is_empty() || orders_.has_awaited_orders(); }
   TimeUs get_idle_deadline() const;
   TimeUs get_disconnected_idle_deadline() const;
   TimeUs get_drain_start() const;
@@ -85,6 +88,7 @@ class Worker {
   Context context_;
   ReplicaTable replicas_{context_};
   AttemptTable attempts_{context_, replicas_};
+  OrderTable orders_{context_, replicas_};
 
   Identity identity_;
   Identity saved_identity_;  // As last passed to SaveIdentity.

@@ -1,6 +1,7 @@
 #include "simulation/network.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace handoff::simulation {
 namespace {
@@ -75,6 +76,7 @@ Network::Network(EventQueue& events, Random& random, const Scenario& scenario)
   nodes_.assign(kFirstWorkerNode, {hardware_.client_link_bytes_per_second});
   for (const WorkerSettings& worker : scenario.workers)
     nodes_.push_back({worker.link_bytes_per_second, worker.degradation, worker.zone});
+  nodes_.push_back({std::numeric_limits<double>::infinity()});
 }
 
 void Network::listen(std::shared_ptr<Process> process, AcceptHandler on_accept) {
@@ -116,7 +118,7 @@ void Network::delay_packets(NodeId node, TimeUs max_delay_us, TimeUs duration_us
 }
 
 bool Network::is_cross_zone(NodeId source, NodeId target) const {
-  return std::min(source, target) >= kFirstWorkerNode && nodes_[source].zone != nodes_[target].zone;
+  return is_worker(source) && is_worker(target) && nodes_[source].zone != nodes_[target].zone;
 }
 
 bool Network::is_path_blocked(NodeId source, NodeId target) const {
@@ -163,6 +165,8 @@ TimeUs Network::reserve_path(NodeId source, NodeId target, uint64_t size_bytes) 
     TimeUs& free_time = free_times[key];
     return free_time = std::max(free_time, events_.get_time()) + size_bytes / rate * kSecond;
   };
+  if (std::max(source, target) == get_store_node())
+    return reserve_time(pair_free_times_, {source, target}, get_link_rate(std::min(source, target)) / 2);
   if (!is_cross_zone(source, target))
     return reserve_time(pair_free_times_, {source, target}, hardware_.pair_bytes_per_second);
   const CrossZoneSettings& settings = hardware_.cross_zone;

@@ -82,6 +82,9 @@ class Network {
   void block_data_port(NodeId node, TimeUs duration_us);
   void delay_packets(NodeId node, TimeUs max_delay_us, TimeUs duration_us);
 
+  // The object store follows the workers.
+  NodeId get_store_node() const { return nodes_.size() - 1; }
+  bool is_worker(NodeId node) const { return node >= kFirstWorkerNode && node != get_store_node(); }
   // Whether `client` can exchange packets with the data port of `server`.
   bool can_reach_data_port(NodeId client, NodeId server) const;
   uint64_t get_sent_bytes(NodeId node) const { return nodes_[node].sent_bytes; }

@@ -58,6 +58,12 @@ class Observer {
   virtual void observe_worker_exit(uint32_t /*worker*/) {}
   virtual void observe_delete(uint32_t /*worker*/, const ObjectId&) {}
 
+  // A stored copy or an exported result has become visible at `url`.
+  virtual void observe_store_write(uint32_t /*worker*/, const std::string& /*url*/, const ObjectContent&) {}
+  virtual void observe_store_delete(uint32_t /*worker*/, const std::string& /*url*/) {}
+  // An export has written its receipt.
+  virtual void observe_export(uint32_t /*worker*/, const pb::ExportResults&) {}
+
   // `job_index` is an index into Scenario::jobs.
   virtual void observe_job_status(uint32_t /*job_index*/, const pb::JobStatus&) {}
   // A submit that was first sent at `request_time` is refused for the size of its input files.

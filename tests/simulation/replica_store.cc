@@ -57,6 +57,11 @@ void ReplicaStore::run_effect(const worker::StartDownload& effect) {
   if (file.is_complete) return;
   cancel_download(id);
   downloads_[id] = {effect.token, world_.get_time() + kProgressIntervalUs};
+  if (!effect.source_url.empty()) {
+    return start_transfer(id, world_.network.get_store_node(), [this, effect] {
+      return world_.object_store.get_source_state(host_.machine.node, effect.source_url, effect.content);
+    });
+  }
   if (effect.source_address.empty()) return;
   const WorkerMachine& source = world_.get_worker(effect.source_address);
   start_transfer(id, source.node, [&source, node = host_.machine.node, id, content = effect.content] {

@@ -80,7 +80,7 @@ void Transfer::send_chunk(uint64_t size_bytes, bool is_corrupt) {
 
 void Transfer::spend_cpu_time(NodeId node, uint64_t size_bytes, Action action) {
   const double cpu_us = world_.network.compute_cpu_us(request_.source, request_.target, size_bytes);
-  if (cpu_us == 0 || node < kFirstWorkerNode) return action();
+  if (cpu_us == 0 || !world_.network.is_worker(node)) return action();
   world_.workers[node - kFirstWorkerNode]->queue_background_work(
       cpu_us, [receiver = request_.receiver, action = std::move(action)] { receiver->run_action(action); });
 }

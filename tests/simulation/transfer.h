@@ -11,15 +11,6 @@
 
 namespace handoff::simulation {
 
-// What the sending side can do at this moment.
-struct SourceState {
-  enum Kind : uint8_t { kServing, kSilent, kRefused, kNotFound };
-
-  Kind kind = kServing;
-  uint64_t available_bytes = 0;  // Less than the object's size at a relay.
-  bool is_corrupt = false;
-};
-
 class Transfer : public std::enable_shared_from_this<Transfer> {
  public:
   struct Request {

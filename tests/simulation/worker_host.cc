@@ -87,6 +87,8 @@ void WorkerHost::run_effects() {
             store.run_effect(effect);
           } else if constexpr (requires { runner.run_effect(effect); }) {
             runner.run_effect(effect);
+          } else if constexpr (requires { orders_.run_effect(effect); }) {
+            orders_.run_effect(effect);
           } else {
             run_effect(effect);
           }

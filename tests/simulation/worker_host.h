@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "simulation/order_runner.h"
 #include "simulation/replica_store.h"
 #include "simulation/task_runner.h"
 #include "simulation/worker_machine.h"
@@ -60,6 +61,7 @@ class WorkerHost {
   void run_effect(const worker::Log& effect);
   void run_effect(const worker::Exit& effect);
 
+  OrderRunner orders_{*this};
   worker::Worker state_machine_;
   Socket* socket_ = nullptr;
   bool keeps_replicas_ = false;  // As the Shutdown said.

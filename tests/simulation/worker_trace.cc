@@ -24,6 +24,9 @@ std::string describe_value(const Value& value) {
   if constexpr (requires { value.ids; }) text += fmt::format(" {}", fmt::join(value.ids, " "));
   if constexpr (requires { value.job; }) text += fmt::format(" job={}", value.job);
   if constexpr (requires { value.source_address; }) text += " source=" + value.source_address;
+  if constexpr (requires { value.source_url; }) text += value.source_url;
+  if constexpr (requires { value.order; }) text += fmt::format(" order={}", value.order);
+  if constexpr (requires { value.url; }) text += " " + value.url;
   if constexpr (requires { value.cause; }) text += " " + pb::FetchFailed::Cause_Name(value.cause);
   if constexpr (requires { value.exit; }) text += " " + value.exit.ShortDebugString();
   if constexpr (requires { value.deadline_us; }) text += fmt::format(" deadline_us={}", value.deadline_us);

@@ -12,6 +12,7 @@
 
 #include "simulation/event_queue.h"
 #include "simulation/network.h"
+#include "simulation/object_store.h"
 #include "simulation/observer.h"
 #include "simulation/random.h"
 #include "simulation/scenario.h"
@@ -37,6 +38,7 @@ struct World {
   EventQueue events;
   Random random;
   Network network;
+  ObjectStore object_store{*this};
   std::vector<std::unique_ptr<WorkerMachine>> workers;
   std::unique_ptr<Observer> observer;
   std::map<uint32_t, std::shared_ptr<const JobGraph>> takeover_graphs;  // By job index; submitted instead of its graph.

@@ -99,7 +99,8 @@ class WorkerTest : public testing::Test {
         "PrepareAttempt", "StartAttempt",       "KillAttempt",   "GrantDisk",    "AcknowledgePut",
         "CollectOutputs", "RemoveSandbox",      "StartDownload", "SyncReplica",  "VerifyReplica",
         "DeleteReplicas", "RemoveJobDirectory", "ScanDisk",      "Log",          "Exit",
-        "OfferSources",   "RenameReplica",      "JoinSwarm",     "StartProbe",   "CheckEnvironment"};
+        "OfferSources",   "RenameReplica",      "JoinSwarm",     "StartProbe",   "CheckEnvironment",
+        "StoreCopy",      "DeleteStored",       "ExportResults", "CancelOrder"};
     static_assert(std::size(kNames) == std::variant_size_v<Effect>);
     Lines lines;
     for (const Effect& effect : worker_->take_effects(now_us_)) {
