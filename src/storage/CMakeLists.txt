@@ -1,0 +1,1 @@
+add_handoff_library(storage handoff_net handoff_protocol)

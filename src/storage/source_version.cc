@@ -1,0 +1,171 @@
+#include "storage/source_version.h"
+
+#include <sys/stat.h>
+
+#include "base/file.h"
+#include "base/file_close.h"
+#include "base/file_time.h"
+#include "storage/file_storage.h"
+#include "storage/parallel_calls.h"
+#include "storage/progress_timeout.h"
+#include "storage/storage_errors.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Each large file uses several connections and their buffers.
+constexpr size_t kConcurrentFileCount = 4;
+
+absl::StatusOr<std::vector<ObjectInfo>> list_tree(Storage& storage, std::string_view url, ListOptions options) {
+  options.max_count = kMaxSourceEntryCount;
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<ObjectInfo> entries, storage.list_objects(join_url(url, ""), options));
+  if (!entries.empty()) return entries;
+  HANDOFF_ASSIGN_OR_RETURN(const Url parsed, parse_url(url));
+  if (parsed.scheme != UrlScheme::kFile)
+    return make_storage_error(absl::StatusCode::kNotFound, url, "no key has this prefix");
+  HANDOFF_RETURN_IF_ERROR(storage.stat_object(join_url(url, "")).status());
+  return entries;
+}
+
+pb::VersionedSource describe_directory(const std::vector<ObjectInfo>& entries) {
+  pb::VersionedSource source;
+  Hasher hasher;
+  for (const ObjectInfo& entry : entries) {
+    hasher.add_bytes(fmt::format("{}{}{}{}", entry.name, '\0', entry.is_directory ? "" : entry.version, '\0'));
+    source.set_size_bytes(source.size_bytes() + entry.size_bytes);
+  }
+  source.set_version(format_checksum(hasher.get_checksum()));
+  source.set_is_directory(true);
+  return source;
+}
+
+// Returns the object's ObjectInfo::link_target, which the caller may put in place of the file.
+absl::StatusOr<std::string> download_to_path(Storage& storage, std::string_view url, const std::string& version,
+                                             const fs::path& path) {
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL, kUserFileMode));
+  HANDOFF_ASSIGN_OR_RETURN(ObjectInfo info, storage.download_object(url, {version}, [&](std::string_view bytes) {
+    return add_context(write_all(file.get(), bytes), path.native());
+  }));
+  if (info.is_executable && ::fchmod(file.get(), 0755) != 0) return make_errno_status(errno, path.native());
+  set_modification_time(file.get(), info.modified_at_ns);
+  HANDOFF_RETURN_IF_ERROR(add_context(close_file(std::move(file)), path.native()));
+  return std::move(info.link_target);
+}
+
+// A key is any text, so it may lead out of the directory, or be both a file and a directory.
+absl::Status check_entry_names(std::string_view url, const std::vector<ObjectInfo>& entries) {
+  for (const ObjectInfo& entry : entries) {
+    const std::string path = '/' + entry.name + (entry.is_directory || entry.name.empty() ? "" : "/");
+    const auto child = std::ranges::lower_bound(entries, path.substr(1), {}, &ObjectInfo::name);
+    if (path.find("//") != path.npos || path.find("/./") != path.npos || path.find("/../") != path.npos ||
+        (!entry.is_directory && child != entries.end() && child->name.starts_with(path.substr(1)))) {
+      return make_storage_error(absl::StatusCode::kInvalidArgument, join_url(url, entry.name),
+                                "this key cannot be a path in a directory");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status download_entries(Storage& storage, std::string_view url, const std::vector<ObjectInfo>& entries,
+                              bool creates_links, const fs::path& directory) {
+  HANDOFF_RETURN_IF_ERROR(check_entry_names(url, entries));
+  if (::mkdir(directory.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, directory.native());
+  return run_until_error(entries.size(), kConcurrentFileCount, [&](size_t index) {
+    const ObjectInfo& entry = entries[index];
+    const fs::path path = directory / entry.name;
+    HANDOFF_RETURN_IF_ERROR(make_directories(path.parent_path()));
+    if (entry.is_directory) return absl::OkStatus();
+    std::string link_target = entry.link_target;
+    if (link_target.empty()) {
+      HANDOFF_ASSIGN_OR_RETURN(link_target, download_to_path(storage, join_url(url, entry.name), entry.version, path));
+    }
+    if (link_target.empty() || !creates_links) return absl::OkStatus();
+    ::unlink(path.c_str());
+    return ::symlink(link_target.c_str(), path.c_str()) == 0 ? absl::OkStatus()
+                                                             : make_errno_status(errno, path.native());
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view location,
+                                              const ProgressCallback& on_progress) {
+  const std::string url = convert_to_url(location);
+  HANDOFF_ASSIGN_OR_RETURN(const Url parsed, parse_url(url));
+  ObjectInfo info{.is_directory = true};
+  if (parsed.scheme != UrlScheme::kS3 || !url.ends_with('/')) {
+    HANDOFF_ASSIGN_OR_RETURN(info, storage.stat_object(url));
+  }
+  SourceState state{.changed_at_ns = info.changed_at_ns};
+  state.source.set_version(info.version);
+  state.source.set_size_bytes(info.size_bytes);
+  if (info.is_directory) {
+    const auto add_entry = [&](const ObjectInfo& entry) {
+      state.changed_at_ns = std::max(state.changed_at_ns, entry.changed_at_ns);
+      if (on_progress) on_progress();
+    };
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_tree(storage, url, {.on_stat = add_entry}));
+    if (parsed.scheme == UrlScheme::kS3) std::ranges::for_each(entries, add_entry);
+    state.source = describe_directory(entries);
+  }
+  state.source.set_location(std::string(location));
+  return state;
+}
+
+absl::StatusOr<pb::VersionedSource> read_source_version(Storage& storage, std::string_view location,
+                                                        TimeUs mount_timeout_us) {
+  HANDOFF_ASSIGN_OR_RETURN(const Url parsed, parse_url(convert_to_url(location)));
+  const auto state = std::make_shared<SourceState>();
+  if (parsed.scheme != UrlScheme::kFile) {
+    HANDOFF_ASSIGN_OR_RETURN(*state, read_source_state(storage, location));
+    return std::move(state->source);
+  }
+  const absl::Status status = run_with_progress_timeout(
+      mount_timeout_us, [state, location = std::string(location)](const ProgressCallback& on_progress) {
+        FileStorage files;
+        HANDOFF_ASSIGN_OR_RETURN(*state, read_source_state(files, location, on_progress));
+        return absl::OkStatus();
+      });
+  if (absl::IsDeadlineExceeded(status))
+    return make_storage_error(absl::StatusCode::kUnavailable, location, get_message(status));
+  HANDOFF_RETURN_IF_ERROR(status);
+  return std::move(state->source);
+}
+
+std::vector<absl::StatusOr<pb::VersionedSource>> read_source_versions(Storage& storage,
+                                                                      std::span<const std::string> locations,
+                                                                      TimeUs mount_timeout_us) {
+  std::vector<absl::StatusOr<pb::VersionedSource>> sources(locations.size(), absl::CancelledError());
+  const absl::Status outage = run_until_error(locations.size(), kSmallRequestConcurrency, [&](size_t index) {
+    sources[index] = read_source_version(storage, locations[index], mount_timeout_us);
+    return absl::IsUnavailable(sources[index].status()) ? sources[index].status() : absl::OkStatus();
+  });
+  for (absl::StatusOr<pb::VersionedSource>& source : sources) {
+    if (absl::IsCancelled(source.status()) && !outage.ok()) source = outage;
+  }
+  return sources;
+}
+
+absl::Status check_source_version(Storage& storage, const pb::VersionedSource& source, TimeUs mount_timeout_us) {
+  HANDOFF_ASSIGN_OR_RETURN(const pb::VersionedSource current,
+                           read_source_version(storage, source.location(), mount_timeout_us));
+  if (current.version() == source.version()) return absl::OkStatus();
+  return describe_changed_version(source.location(), source.version());
+}
+
+absl::Status download_source(Storage& storage, const pb::VersionedSource& source, const fs::path& target_path) {
+  const std::string url = convert_to_url(source.location());
+  if (!source.is_directory()) return download_to_path(storage, url, source.version(), target_path).status();
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_tree(storage, url, {}));
+  if (describe_directory(entries).version() != source.version()) return describe_changed_version(url, source.version());
+  return download_entries(storage, url, entries, false, target_path);
+}
+
+absl::Status download_result_directory(Storage& storage, std::string_view url, const fs::path& target_path) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_tree(storage, url, {.follows_links = false}));
+  return download_entries(storage, url, entries, true, target_path);
+}
+
+}  // namespace handoff

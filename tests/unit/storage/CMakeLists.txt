@@ -1,0 +1,1 @@
+add_handoff_test(storage handoff_storage)
