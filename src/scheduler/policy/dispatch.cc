@@ -129,10 +129,11 @@ Suitability get_suitability(const PolicyState& state, const JobState& job, TaskI
 }
 
 // Whether `worker` has `suitability` for the task, and another one on which the task fits has a better one.
-bool has_better_worker(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker,
+bool has_better_worker(PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker,
                        Suitability suitability) {
   return get_suitability(state, job, task, worker) == suitability &&
          std::ranges::any_of(state.core.get_live_workers(), [&](WorkerIndex index) {
+           state.commands.count_lookups(1);
            return state.workers[index].is_usable && get_suitability(state, job, task, index) < suitability &&
                   state.core.get_worker(index).can_fit(job.job.get_demand(task));
          });
@@ -330,6 +331,7 @@ class Dispatcher {
       return enqueue_task(state_, job, task), true;
     }
     const auto can_fit = [&](WorkerIndex index) {
+      state_.commands.count_lookups(1);
       return state_.workers[index].is_usable && state_.core.get_worker(index).can_fit(demand);
     };
     if (std::ranges::any_of(state_.core.get_live_workers(), can_fit)) return false;
@@ -355,7 +357,9 @@ class Dispatcher {
                  2 * job.model.estimate_output_bytes(other.task) < get_usable_bytes(state_, worker_) &&
                  demand.resources.empty() && worker_.can_fit(demand) &&
                  static_cast<double>(candidate.queue->runnable.size() * slot_count) <
-                     kMinBatchWaves * (other_count - slot_count);
+                     kMinBatchWaves * (other_count - slot_count) &&
+                 // take_step would release such a task right after its claim.
+                 !has_better_worker(state_, job, other.task, worker_.index, Suitability::kLifetimeTooShort);
         });
     return wide == candidates.end() ? nullptr : &*wide;
   }

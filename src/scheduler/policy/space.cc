@@ -111,6 +111,7 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   double movable_bytes = 0;
   if (is_stuck && worker.outgoing.transfer_count == 0 && is_leading_task(state, job, task) &&
       estimate_growth_bytes(job, task) <= 0) {
+    state.commands.count_lookups(state.core.get_live_workers().size());
     for (const WorkerIndex index : state.core.get_live_workers()) {
       if (state.workers[index].is_usable)
         movable_bytes = std::max(movable_bytes, get_usable_bytes(state, state.core.get_worker(index)));
