@@ -361,6 +361,13 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
     if (const std::optional<OversizedTask> oversized = find_task(*graph))
       reject_at(get_location(oversized->task), "{}", oversized->message);
   }
+  for (TaskIndex task = 0; task < graph->get_task_count(); ++task) {
+    if (graph->get_settings(task).rerun != RerunMode::kEquivalent || !graph->has_consumed_log(task)) continue;
+    reject_at(get_location(task),
+              "a log of task {} cannot be an input, because with rerun = \"equivalent\" a rerun would deliver another "
+              "log than the one that was read. Write the text to an output, as with `2> out/log`",
+              graph->get_task_name(task));
+  }
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
   add_uploads(used_files, graph.get(), &job);

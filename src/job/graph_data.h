@@ -23,6 +23,9 @@ enum class TemplateKind : uint8_t {
   kSkipped,  // A task that --resume replaces with an upload.
 };
 
+// The key `background`: what happens to the processes that a command leaves.
+enum class BackgroundMode : uint16_t { kWait, kKill, kUnchecked };
+
 // What the tasks of one TOML array with equal resources share. A JSON Lines task has a template of its own.
 // The lists are strings in which every element ends with a NUL byte.
 struct TaskTemplate {
@@ -48,7 +51,7 @@ struct TaskTemplate {
   uint16_t has_wrapper = 0;
   // Version 2 of the stored format ends here.
   uint64_t background_timeout_ms = 0;  // 0: the default.
-  uint16_t kills_background = 0;
+  BackgroundMode background = BackgroundMode::kWait;
   uint16_t wrapper_length = 0;              // As in TaskSpec. Always 0 in version 3.
   StringId output_patterns = kEmptyString;  // A list; see output_patterns.h.
 };

@@ -255,8 +255,8 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
                                   .add_text(data_.get_string(source.arguments))
                                   .add_text(data_.get_string(source.environment))
                                   .get_value());
-    // Killing a background writer changes the outputs.
-    template_hashes.back() += source.kills_background;
+    // Killing a background writer, or ignoring its failure, changes the outputs.
+    template_hashes.back() += static_cast<uint64_t>(source.background);
   }
   std::vector<uint64_t> name_hashes;
   for (const OutputRecord& output : data_.outputs) name_hashes.push_back(hash_bytes(data_.get_string(output.name)).low);
@@ -390,7 +390,8 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   spec->set_copy_inputs(source.copy_inputs);
   spec->set_has_wrapper(source.has_wrapper);
   spec->set_wrapper_length(source.wrapper_length);
-  spec->set_kills_background(source.kills_background);
+  spec->set_kills_background(source.background == BackgroundMode::kKill);
+  spec->set_ignores_background_exits(source.background == BackgroundMode::kUnchecked);
   spec->set_background_timeout_ms(source.background_timeout_ms);
   for (std::string_view list = data_.get_string(source.output_patterns); !list.empty();) {
     spec->add_output_patterns(render_output_pattern(take_element(&list), data_, task));

@@ -201,7 +201,7 @@ void parse_background(const Value& value, std::string_view key, TaskKeys* keys) 
   const std::string_view text = parse_string(value, {key});
   if (text != "wait" && text != "kill")
     reject_key({key}, "\"background\" must be \"wait\" or \"kill\", not {}", quote_text(text));
-  keys->command.settings.kills_background = text == "kill";
+  keys->command.settings.background = text == "kill" ? BackgroundMode::kKill : BackgroundMode::kWait;
 }
 
 void parse_background_timeout(const Value& value, std::string_view key, TaskKeys* keys) {

@@ -11,9 +11,6 @@ namespace handoff {
 inline constexpr size_t kFullLogBytes = 1 << 20;
 inline constexpr size_t kLogTailBytes = 4 << 10;
 
-// In a mask of logs, 1 is stdout and 2 is stderr. As Assign.file_log_mask, this one keeps even a reopened log a file.
-inline constexpr uint32_t kAllLogsMask = 3;
-
 // Returns `signal_number`, or else the signal that a shell reports with `exit_code`, or 0.
 int get_fatal_signal(int exit_code, int signal_number);
 // Names the signal that has ended the command, and its usual cause. Empty if there is none.

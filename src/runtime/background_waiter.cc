@@ -180,7 +180,7 @@ BackgroundWaiter::Exemption BackgroundWaiter::choose_exemption(pid_t orphan,
 }
 
 std::set<std::string> BackgroundWaiter::list_read_pipes(const ProcessSet& processes) const {
-  std::set<std::string> read_pipes = log_pipes_;
+  std::set<std::string> read_pipes;
   for (pid_t process : processes) {
     std::string target = read_descriptor_target(process, STDIN_FILENO);
     if (target.starts_with("pipe:")) read_pipes.insert(std::move(target));

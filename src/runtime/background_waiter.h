@@ -46,9 +46,7 @@ TaskError make_background_timeout_error(const Sandbox& sandbox, const std::strin
 // Waits for every process that the command has left, such as `>(gzip > out/x)`. Not thread-safe.
 class BackgroundWaiter {
  public:
-  // `log_pipes` are the OpenFile::target of the pipes that the worker reads.
-  BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox, std::set<std::string> log_pipes)
-      : launcher_(launcher), sandbox_(sandbox), log_pipes_(std::move(log_pipes)) {}
+  BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox) : launcher_(launcher), sandbox_(sandbox) {}
 
   // Returns once the processes have exited, or with an error: at `background_timeout`, or if a process of a task with
   // outputs fails. One that a signal such as SIGTERM ends counts only while an output is unfinished.
@@ -84,7 +82,7 @@ class BackgroundWaiter {
   std::optional<int> find_writable_output(pid_t process, const Outputs& outputs, bool includes_stderr) const;
   // Excludes stderr, which a `<(...)` inherits after `> out/x 2>&1`.
   bool can_tree_write_output(pid_t root, const Outputs& outputs) const;
-  // Returns the pipes that the processes have as stdin, and `log_pipes_`.
+  // Returns the pipes that the processes have as stdin.
   std::set<std::string> list_read_pipes(const ProcessSet& processes) const;
   Exemption choose_exemption(pid_t orphan, const std::set<std::string>& read_pipes) const;
   // Fills `exemptions_` and `ended_processes_`. To be called at the command's exit.
@@ -94,7 +92,6 @@ class BackgroundWaiter {
 
   ProcessLauncher& launcher_;
   Sandbox& sandbox_;
-  const std::set<std::string> log_pipes_;
   TimeUs waited_us_ = 0;  // Without the time in which the tasks are frozen.
   std::optional<Outputs> outputs_;
   std::optional<int> unfinished_output_;  // At the last inspection, it was missing, changing or open for writing.

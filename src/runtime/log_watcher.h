@@ -5,9 +5,11 @@
 #include <array>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "runtime/background_waiter.h"
 #include "runtime/process_launcher.h"
 
 namespace handoff::worker {
@@ -21,11 +23,14 @@ class LogWatcher {
     explicit Watch(int inotify_descriptor) : inotify_descriptor_(inotify_descriptor) {}
     ~Watch() { remove_watches(); }
 
-    // Returns the mask of the logs that were reopened for writing. To be called once the command's processes are gone.
-    uint32_t remove_watches();
+    // Returns an error if a log was opened again for writing. To be called once the command's processes are gone.
+    std::optional<TaskError> find_reopened_log();
 
    private:
     friend class LogWatcher;
+
+    // Returns the descriptor number of a log that was reopened, if any.
+    std::optional<int> remove_watches();
 
     const int inotify_descriptor_;
     // These stay open, so that IN_CLOSE_WRITE can come only from another open file description.
@@ -33,8 +38,8 @@ class LogWatcher {
     std::vector<int> watch_descriptors_;
   };
 
-  // Creates the log files and sets `command.log_descriptors`. Returns null if it cannot watch them.
-  std::unique_ptr<Watch> watch_logs(Command& command);
+  // Creates the log files and sets `command.log_descriptors`.
+  absl::StatusOr<std::unique_ptr<Watch>> watch_logs(Command& command);
 
  private:
   std::mutex mutex_;

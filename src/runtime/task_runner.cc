@@ -9,7 +9,6 @@
 #include "base/shortage.h"
 #include "protocol/attempt_exit.h"
 #include "runtime/container_shell.h"
-#include "runtime/log_relay.h"
 #include "runtime/machine_limits.h"
 #include "runtime/put_socket.h"
 #include "runtime/temporary_directory.h"
@@ -24,13 +23,6 @@ constexpr char kJavaOptionsVariable[] = "JAVA_TOOL_OPTIONS";
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr int kTimeoutProgramExitCode = 124;  // Of timeout(1).
 constexpr size_t kSuccessTailBytes = 1 << 10;
-constexpr char kFullLogPipeMessage[] =
-    "a kept log may be incomplete: its pipe was full, and it is shorter than in the previous attempt or a program "
-    "wrote "
-    "without blocking, as Node.js does. With `>&2` instead of `> /dev/stderr`, it stays a file";
-constexpr char kReopenedLogNote[] =
-    "handoff: the command has reopened a log, which may have erased its earlier text. Write `>&2` instead of "
-    "`> /dev/stderr`\n";
 
 bool is_termination_signal(int signal_number) {
   return signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGHUP || signal_number == SIGKILL;
@@ -118,28 +110,19 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
   command.environment.push_back(nullptr);
 
-  absl::StatusOr<std::unique_ptr<LogRelay>> started_relay = nullptr;
-  std::unique_ptr<LogWatcher::Watch> log_watch;
-  uint32_t file_log_mask = sandbox.assign->uses_log_pipes() ? sandbox.assign->file_log_mask() : kAllLogsMask;
-  if (spec.keep_logs() && file_log_mask != 0) log_watch = log_watcher_.watch_logs(command);
-  const bool requires_log_files = sandbox.assign->file_log_mask() == kAllLogsMask;
-  if (!log_watch && !requires_log_files) file_log_mask = 0;
-  if (spec.keep_logs() && file_log_mask != kAllLogsMask)
-    started_relay = LogRelay::start(launcher_.get_supervisor(), command, file_log_mask);
-  if (!started_relay.ok()) return {.sandbox = sandbox.id, .exit = make_error_exit(started_relay.status())};
-  LogRelay* const relay = started_relay->get();
+  absl::StatusOr<std::unique_ptr<LogWatcher::Watch>> log_watch = nullptr;
+  if (spec.keep_logs()) log_watch = log_watcher_.watch_logs(command);
+  if (!log_watch.ok()) return {.sandbox = sandbox.id, .exit = make_error_exit(log_watch.status())};
 
   sandbox.started_at_us = get_time_us();
-  BackgroundWaiter waiter(launcher_, sandbox, relay != nullptr ? relay->list_pipe_targets() : std::set<std::string>());
+  BackgroundWaiter waiter(launcher_, sandbox);
   std::optional<TaskError> error;
   const ProcessExit process_exit =
       launcher_.run_command(command, sandbox.process, [&] { error = waiter.wait_for_processes(); });
-  const absl::Status log_status = relay != nullptr ? relay->finish_logs() : absl::OkStatus();
   if (!error) error = container_shell.find_error(process_exit);
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0) {
     error = find_undeclared_outputs(sandbox);
-    if (!error && relay != nullptr && relay->may_have_rejected_write(sandbox.assign->earlier_log_bytes()))
-      error = TaskError{.message = kFullLogPipeMessage};
+    if (!error && *log_watch) error = (*log_watch)->find_reopened_log();
   }
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
   if (process_exit.unkillable_process != 0) {
@@ -155,8 +138,6 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   } else if (process_exit.exit_code == kTimeoutProgramExitCode &&
              launcher_.get_supervisor().were_tasks_frozen_since(sandbox.started_at_us)) {
     event.exit.MergeFrom(make_error_exit(absl::AbortedError("a pause has counted towards a `timeout` in the command")));
-  } else if (!log_status.ok()) {
-    event.exit.MergeFrom(make_error_exit(add_context(log_status, "cannot write a log")));
   } else if (!shortage.get_status().ok()) {
     event.exit.MergeFrom(
         make_error_exit(add_context(shortage.get_status(), "cannot check the command's processes and outputs")));
@@ -165,21 +146,6 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
       is_termination_signal(get_fatal_signal(process_exit.exit_code, process_exit.signal_number)) ||
       std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal);
   disturbance_check_.check_exit(sandbox, has_terminated_process, event.exit);
-  const uint32_t reopened_log_mask = log_watch ? log_watch->remove_watches() & file_log_mask : 0;
-  if (reopened_log_mask != 0 && requires_log_files) {
-    const auto log = open_file(sandbox.get_stderr_path(), O_WRONLY | O_APPEND | O_NONBLOCK);
-    if (log.ok()) write_all(log->get(), kReopenedLogNote).IgnoreError();
-  } else if (reopened_log_mask != 0 && event.exit.outcome() == pb::OUTCOME_SUCCEEDED) {
-    event.exit.set_file_log_mask(file_log_mask & ~reopened_log_mask);
-    for (const std::string& path : {command.stdout_path, command.stderr_path}) {
-      struct stat status {};
-      event.exit.add_log_bytes(::stat(path.c_str(), &status) == 0 ? status.st_size : 0);
-    }
-    event.exit.set_outcome(pb::OUTCOME_LOG_REOPENED);
-    event.exit.set_message(
-        "the command reopened a log, which may have truncated it; with keep_logs, `>&2` instead of `> /dev/stderr` "
-        "avoids a second attempt");
-  }
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
   sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
                                 get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;

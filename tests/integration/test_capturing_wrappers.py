@@ -79,13 +79,13 @@ def test_processes_of_the_wrapper_are_neither_awaited_nor_killed(start_cluster, 
 def test_other_wrapper_executes_the_command_without_a_parent_shell(start_cluster, results):
     command = "read -ra fields < /proc/$$/stat; [[ ${fields[5]} == $$ ]]; echo leader > out/x"
     tasks = make_tasks({"plain": command}, wrapper=["nice"])
-    tasks += make_tasks({"pipes": f"{command}; : > /dev/stderr"}, wrapper=["nice"], keep_logs=True)
+    tasks += make_tasks({"logs": command}, wrapper=["nice"], keep_logs=True)
     run_tasks(start_cluster, results, tasks, exit_code=0)
     assert read_tree(results) == {
         "plain/x": "leader\n",
-        "pipes/x": "leader\n",
-        "pipes/stdout.log": "",
-        "pipes/stderr.log": "",
+        "logs/x": "leader\n",
+        "logs/stdout.log": "",
+        "logs/stderr.log": "",
     }
 
 

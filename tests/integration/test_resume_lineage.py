@@ -145,10 +145,9 @@ def test_collect_into_another_directory_records_nothing(cluster, results, tmp_pa
     assert "task check failed" in resume(cluster, job, results, exit_code=1)
 
 
-@pytest.mark.parametrize("rerun", ["consistent", "equivalent"])
 @pytest.mark.parametrize("options", [[], ["--only", "align"]])
-def test_reader_of_a_log_follows_its_task(cluster, results, rerun, options):
-    align = make_task("align", f"echo bam > out/x; echo {NONCE} >&2", keep_logs=True, rerun=rerun)
+def test_reader_of_a_log_follows_its_task(cluster, results, options):
+    align = make_task("align", f"echo bam > out/x; echo {NONCE} >&2", keep_logs=True)
     job = cluster.write_job([align, make_copy("report", "align/stderr.log")])
     for _ in range(2):
         with move_results_away(results, ["report"] if options else []):

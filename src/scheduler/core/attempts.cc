@@ -76,20 +76,11 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
     entry.needs_input_copies = true;
   } else if (outcome == pb::OUTCOME_LINK_REFUSED) {
     entry.has_refused_link = true;
-  } else if (outcome == pb::OUTCOME_LOG_REOPENED) {
-    entry.needs_log_pipes = true;
-    entry.file_log_mask = report.exit().file_log_mask();
-    job.earlier_log_bytes[task].assign(report.exit().log_bytes().begin(), report.exit().log_bytes().end());
   } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
              entry.worker_error_count < kMaxWorkerErrors) {
     ++entry.worker_error_count;
     suspend_worker(state, worker, describe_exit(report.exit()));
   } else {
-    // The sizes that a log is compared with may be outdated, so the retry measures them again with files.
-    if (outcome == pb::OUTCOME_MISSING_OUTPUT && job.earlier_log_bytes.erase(task) > 0) {
-      entry.needs_log_pipes = false;
-      entry.file_log_mask = 0;
-    }
     ++worker.health.consecutive_failure_count;
     entry.failed_worker = worker.index;
     return true;
@@ -116,7 +107,8 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   const bool uses_retry = handle_failure_cause(state, job, task, worker, report, reserved_bytes);
   TaskRow row = job.get_row(task);
   row.failure_count += uses_retry ? 1 : 0;
-  if (exit.outcome() == pb::OUTCOME_BACKGROUND_TIMEOUT || exit.outcome() == pb::OUTCOME_UNDECLARED_OUTPUT) {
+  if (exit.outcome() == pb::OUTCOME_BACKGROUND_TIMEOUT || exit.outcome() == pb::OUTCOME_UNDECLARED_OUTPUT ||
+      exit.outcome() == pb::OUTCOME_LOG_REOPENED) {
     // The cause is in the job file, so the failure uses up the retries.
     row.failure_count = job.graph->get_settings(task).retries + 1;
   }
@@ -293,12 +285,6 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   assign->set_reserved_disk_bytes(reserved_bytes);
   assign->set_copy_inputs(job.copies_inputs(task));
   assign->set_follows_failure(row.failure_count > 0 || job.tasks[task].has_refused_link);
-  // A reopened log costs an attempt, and so can a pipe. A task that cannot be repeated gets neither.
-  const bool requires_log_files = !job.can_rerun(task) && assign->spec().keep_logs();
-  assign->set_uses_log_pipes(requires_log_files || job.tasks[task].needs_log_pipes);
-  assign->set_file_log_mask(requires_log_files ? kAllLogsMask : job.tasks[task].file_log_mask);
-  if (const auto sizes = job.earlier_log_bytes.find(task); sizes != job.earlier_log_bytes.end())
-    assign->mutable_earlier_log_bytes()->Add(sizes->second.begin(), sizes->second.end());
   assign->set_priority(job.graph->get_priority());
   // A later attempt reports only synced outputs, so that a failing disk is blamed and a rerun replaces nothing early.
   if (row.attempt_count == 1 && job.can_rerun(task)) {
