@@ -1,4 +1,4 @@
-add_handoff_library(runtime handoff_discovery handoff_store handoff_transfer handoff_net)
+add_handoff_library(runtime handoff_discovery handoff_storage handoff_store handoff_transfer handoff_net)
 
 # A program of a few kilobytes without a C library, which container_orphans.cc embeds.
 add_executable(container_reaper container_reaper/main.cc)

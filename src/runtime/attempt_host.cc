@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/removal_count.h"
 #include "base/shortage.h"
+#include "runtime/import_runner.h"
 #include "runtime/machine_limits.h"
 #include "worker/context.h"
 
@@ -195,8 +196,21 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
   return event;
 }
 
+void AttemptHost::start_import(const std::shared_ptr<Sandbox>& sandbox) {
+  import_threads_.start_operation(
+      [this, sandbox] {
+        return run_until_killed(*sandbox, [&] { return download_import(replicas_.get_storage(), *sandbox); });
+      },
+      [this, sandbox](const absl::Status& status) {
+        AttemptExited event{sandbox->id, classify_import(status)};
+        if (event.exit.outcome() == pb::OUTCOME_DISK_FULL) disturbance_check_.excuse_by_full_disk(*sandbox, event.exit);
+        loop_.post_event(std::move(event));
+      });
+}
+
 void AttemptHost::apply_effect(const StartAttempt& effect) {
   const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
+  if (sandbox->get_spec().has_import_source()) return start_import(sandbox);
   sandbox->links.phase = Phase::kRunning;
   last_started_sandbox_ = sandbox;
   asio::post(loop_.task_pool,
@@ -298,7 +312,9 @@ void AttemptHost::apply_effect(const AcknowledgePut& effect) {
 
 void AttemptHost::apply_effect(const CollectOutputs& effect) {
   const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
-  if (!disturbance_check_.needs_sync(*sandbox)) return post_after_start([this, sandbox] { collect_outputs(sandbox); });
+  // An import has no scratch files, and the sync of its replica reports the errors of its writes.
+  if (sandbox->get_spec().has_import_source() || !disturbance_check_.needs_sync(*sandbox))
+    return post_after_start([this, sandbox] { collect_outputs(sandbox); });
   asio::post(loop_.sync_pool, [this, sandbox, exited_at_us = get_time_us()] {
     disturbance_check_.sync_file_system(exited_at_us);
     asio::post(loop_.file_pool, [this, sandbox] { collect_outputs(sandbox); });

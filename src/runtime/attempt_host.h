@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/imports.h"
 #include "runtime/environment_monitor.h"
 #include "runtime/event_loop.h"
 #include "runtime/put_socket.h"
@@ -57,6 +58,7 @@ class AttemptHost {
   void post_after_start(std::function<void()> work);
   void prepare_sandbox(Sandbox& sandbox);
   AttemptExited run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables);
+  void start_import(const std::shared_ptr<Sandbox>& sandbox);
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
   void fail_outputs(const Sandbox& sandbox, const absl::Status& status);
   void report_exit_if_due(Attempt& attempt);
@@ -83,6 +85,7 @@ class AttemptHost {
   PutServer put_server_;
   EnvironmentMonitor environment_monitor_;
   UsageMonitor monitor_;
+  StorageThreads import_threads_{kMaxRunningImportCount};
 };
 
 }  // namespace handoff::worker

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/removal_count.h"
 #include "base/shortage.h"
+#include "runtime/stored_copy_download.h"
 #include "runtime/task_runner.h"
 
 namespace handoff::worker {
@@ -115,24 +116,77 @@ bool ReplicaHost::report_if_corrupt(const ObjectId& id, std::optional<uint64_t> 
 }
 
 void ReplicaHost::apply_effect(const StartDownload& effect) {
+  if (const auto entry = url_downloads_.find(effect.id); entry != url_downloads_.end()) {
+    UrlDownload& download = entry->second;
+    if (download.request.source_url == effect.source_url && !download.next_request) {
+      download.request.token = effect.token;
+    } else {
+      download.next_request = effect;
+      download.stop_source.request_stop();
+    }
+    return;
+  }
   downloading_ids_.insert(effect.id);
+  std::string path =
+      store_.begin_download(effect.id, {effect.content.size_bytes, effect.content.checksum}, effect.is_cache);
+  if (!effect.source_url.empty()) return start_url_download(effect, std::move(path));
   data_port_->start_download({.id = effect.id,
                               .fetch_id = effect.token,
                               .content = effect.content,
                               .source_address = effect.source_address,
                               .source_worker_id = effect.source_worker_id,
-                              .path = store_.begin_download(
-                                  effect.id, {effect.content.size_bytes, effect.content.checksum}, effect.is_cache)});
+                              .path = std::move(path)});
+}
+
+void ReplicaHost::start_url_download(const StartDownload& request, std::string path) {
+  const ObjectId id = request.id;
+  UrlDownload& download = url_downloads_[id] = {request};
+  const auto download_copy = [this, request, path = std::move(path)] {
+    // A download from a peer may have finished just before the data port was told to stop it.
+    if (store_.find_replica(request.id)) return absl::OkStatus();
+    HANDOFF_RETURN_IF_ERROR(download_stored_copy(storage_, request, path, [&](uint64_t received_bytes) {
+      loop_.post_event(DownloadProgressed{request.id, received_bytes});
+    }));
+    store_download(request.id);
+    return absl::OkStatus();
+  };
+  const auto start_thread = [this, request, download_copy, &download] {
+    if (download.stop_source.stop_requested()) return end_url_download(request.id, DownloadFailed{});
+    download.stop_source = url_threads_.start_operation(download_copy, [this, request](const absl::Status& status) {
+      std::optional<DownloadFailed> failure;
+      if (!status.ok()) failure = describe_failed_download(request, status);
+      asio::post(loop_.io_context, [this, id = request.id, failure] { end_url_download(id, failure); });
+    });
+  };
+  data_port_->remove_replicas({id}, [this, start_thread] {
+    asio::post(loop_.download_pool, [this, start_thread] { asio::post(loop_.io_context, start_thread); });
+  });
+}
+
+void ReplicaHost::end_url_download(const ObjectId& id, std::optional<DownloadFailed> failure) {
+  const UrlDownload download = std::move(url_downloads_.extract(id).mapped());
+  if (!downloading_ids_.contains(id)) return;
+  if (!failure) return report_download(id);
+  if (download.next_request) return apply_effect(*download.next_request);
+  log_warning("the download of a stored copy has failed: {}", failure->message);
+  failure->token = download.request.token;
+  loop_.handle_event(*std::move(failure));
+}
+
+void ReplicaHost::store_download(const ObjectId& id) {
+  if (absl::Status status = store_.finish_download(id); !status.ok()) log_warning("{}", get_message(status));
+  page_cache_.record_event(PageCache::Event::kDownloaded, {&id, 1});
+}
+
+void ReplicaHost::report_download(const ObjectId& id) {
+  if (downloading_ids_.erase(id) == 0) return;
+  offer_replica(id);
+  loop_.handle_event(DownloadVerified{id, store_.find_replica(id) != nullptr});
 }
 
 void ReplicaHost::finish_download(const ObjectId& id) {
-  if (absl::Status status = store_.finish_download(id); !status.ok()) log_warning("{}", get_message(status));
-  page_cache_.record_event(PageCache::Event::kDownloaded, {&id, 1});
-  asio::post(loop_.io_context, [this, id] {
-    if (downloading_ids_.erase(id) == 0) return;
-    offer_replica(id);
-    loop_.handle_event(DownloadVerified{id, store_.find_replica(id) != nullptr});
-  });
+  store_download(id);
+  asio::post(loop_.io_context, [this, id] { report_download(id); });
 }
 
 void ReplicaHost::apply_effect(const SyncReplica& effect) {
@@ -179,12 +233,20 @@ void ReplicaHost::apply_effect(const VerifyReplica& effect) {
 }
 
 void ReplicaHost::apply_effect(const DeleteReplicas& effect) {
-  for (const ObjectId& id : effect.ids) downloading_ids_.erase(id);
-  data_port_->remove_replicas(effect.ids, [this, ids = std::make_shared<std::vector<ObjectId>>(effect.ids)] {
+  // The files are deleted once every download that may write them has released this token.
+  const std::shared_ptr<void> token(nullptr, [this, ids = std::make_shared<std::vector<ObjectId>>(effect.ids)](void*) {
     // The unlink must follow the rename of a download that has just finished.
     asio::post(loop_.download_pool,
                [this, ids] { loop_.retry_until_success([this, ids] { return delete_files(*ids); }); });
   });
+  for (const ObjectId& id : effect.ids) {
+    downloading_ids_.erase(id);
+    const auto download = url_downloads_.find(id);
+    if (download == url_downloads_.end()) continue;
+    download->second.stop_source.request_stop();
+    download->second.delete_tokens.push_back(token);
+  }
+  data_port_->remove_replicas(effect.ids, [token] {});
 }
 
 absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {

@@ -3,10 +3,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
 #include <memory>
 
 #include "runtime/event_loop.h"
 #include "runtime/page_cache.h"
+#include "runtime/storage_threads.h"
+#include "storage/storage.h"
 #include "store/replica_store.h"
 #include "store/sync_queue.h"
 #include "transfer/data_port.h"
@@ -17,9 +20,11 @@ namespace handoff::worker {
 // To be used on the event loop's thread, except where noted.
 class ReplicaHost {
  public:
-  ReplicaHost(EventLoop& loop, ReplicaStore& store, const Config& config, bool skip_sync, uint64_t log_capacity_bytes)
+  ReplicaHost(EventLoop& loop, ReplicaStore& store, Storage& storage, const Config& config, bool skip_sync,
+              uint64_t log_capacity_bytes)
       : loop_(loop),
         store_(store),
+        storage_(storage),
         skip_sync_(skip_sync),
         max_early_report_count_(config.get_max_early_report_count()),
         page_cache_(loop.background_pool, store, config.cpus, skip_sync,
@@ -32,6 +37,7 @@ class ReplicaHost {
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
   DataPort& get_data_port() { return *data_port_; }
   bool skips_sync() const { return skip_sync_; }
+  Storage& get_storage() { return storage_; }
   PageCache& get_page_cache() { return page_cache_; }
 
   // Offers a complete replica on the data port.
@@ -62,6 +68,21 @@ class ReplicaHost {
   void apply_effect(const DeleteReplicas& effect);
 
  private:
+  static constexpr uint32_t kMaxUrlDownloadCount = 8;
+
+  // A download from a URL. Until it has ended, nothing else may write or delete the file of its partial replica.
+  struct UrlDownload {
+    StartDownload request;
+    std::stop_source stop_source;
+    std::optional<StartDownload> next_request;         // With another source.
+    std::vector<std::shared_ptr<void>> delete_tokens;  // Each delays a delete.
+  };
+
+  void start_url_download(const StartDownload& request, std::string path);
+  void end_url_download(const ObjectId& id, std::optional<DownloadFailed> failure);
+  // Gives a verified download its final name. Blocking and thread-safe.
+  void store_download(const ObjectId& id);
+  void report_download(const ObjectId& id);
   void finish_download(const ObjectId& id);
   // Repeats the rename until `deadline_us` while the file system is full.
   void start_rename(const RenameReplica& effect, TimeUs deadline_us);
@@ -71,14 +92,17 @@ class ReplicaHost {
 
   EventLoop& loop_;
   ReplicaStore& store_;
+  Storage& storage_;
   const bool skip_sync_;
   const uint32_t max_early_report_count_;
   uint32_t early_report_count_ = 0;
   absl::flat_hash_set<ObjectId> downloading_ids_;
+  std::map<ObjectId, UrlDownload> url_downloads_;
   PageCache page_cache_;
   std::unique_ptr<DataPort> data_port_;
   SyncQueue sync_queue_;
   asio::thread_pool promotion_pool_{4};  // A promotion reads a whole replica, which must not delay the sync of outputs.
+  StorageThreads url_threads_{kMaxUrlDownloadCount};
 };
 
 }  // namespace handoff::worker

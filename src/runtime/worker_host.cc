@@ -21,7 +21,9 @@ WorkerHost::WorkerHost(WorkerResources& resources)
       tls_(resources.access.secret),
       worker_(resources.config, resources.directory_state, get_time_us()),
       loop_(resources.config.cpus, [this](Event event) { handle_event(std::move(event)); }),
-      replicas_(loop_, *resources.store, resources.config, resources.skip_sync, resources.log_capacity_bytes),
+      replicas_(loop_, *resources.store, *resources.storage, resources.config, resources.skip_sync,
+                resources.log_capacity_bytes),
+      orders_(loop_, *resources.store, resources.storage),
       locator_(
           loop_.io_context, tls_, resources.access,
           [this] { handle_close(absl::UnavailableError("the group has a new leader")); },
@@ -109,6 +111,8 @@ void WorkerHost::apply_effects() {
             attempts_->apply_effect(std::move(value));
           } else if constexpr (requires { replicas_.apply_effect(std::move(value)); }) {
             replicas_.apply_effect(std::move(value));
+          } else if constexpr (requires { orders_.apply_effect(value); }) {
+            orders_.apply_effect(value);
           } else {
             apply_effect(value);
           }

@@ -11,6 +11,7 @@
 #include "net/access_file.h"
 #include "net/connection.h"
 #include "runtime/attempt_host.h"
+#include "runtime/order_host.h"
 #include "runtime/worker_main.h"
 #include "store/worker_directory.h"
 #include "worker/worker.h"
@@ -22,6 +23,7 @@ struct WorkerResources {
   Access access;
   WorkerDirectory directory;
   std::unique_ptr<ReplicaStore> store;
+  std::shared_ptr<Storage> storage;  // Outside the cluster.
   DirectoryState directory_state;
   Config config;
   ResourceUnits resource_units;
@@ -52,14 +54,6 @@ class WorkerHost {
   void apply_effect(const SendFrame& effect);
   void apply_effect(const SaveIdentity& effect);
   void apply_effect(const SetLease& effect);
-  // No scheduler sends storage orders yet.
-  void apply_effect(const StoreCopy& effect) { refuse_order(effect.order); }
-  void apply_effect(const DeleteStored& effect) { refuse_order(effect.order); }
-  void apply_effect(const ExportResults& effect) { refuse_order(effect.order); }
-  void apply_effect(const CancelOrder& /*effect*/) {}
-  void refuse_order(OrderKey order) {
-    loop_.post_event(OrderFinished{order, pb::StorageFinished::FAILURE_REFUSED, "the worker has no storage"});
-  }
   void apply_effect(const Log& effect);
   void apply_effect(const Exit& effect);
   void handle_frame(std::string_view frame);
@@ -72,6 +66,7 @@ class WorkerHost {
   Worker worker_;
   EventLoop loop_;
   ReplicaHost replicas_;
+  OrderHost orders_;
   std::optional<AttemptHost> attempts_;
   SchedulerLocator locator_;
   Address scheduler_address_;

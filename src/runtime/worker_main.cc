@@ -111,6 +111,8 @@ void finish_exit(const WorkerResources& resources, bool are_tasks_gone) {
 absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   WorkerResources resources{.skip_sync = options.skip_sync};
   HANDOFF_ASSIGN_OR_RETURN(resources.access, read_access_file(options.access_path));
+  HANDOFF_ASSIGN_OR_RETURN(StorageConfig storage_config, load_storage_config(""));
+  resources.storage = make_storage(std::move(storage_config));
   HANDOFF_RETURN_IF_ERROR(parse_addresses(options, resources));
   HANDOFF_ASSIGN_OR_RETURN(ResourceCounts resource_counts, parse_resource_counts(options.resources));
   HANDOFF_ASSIGN_OR_RETURN(resources.resource_units, ResourceUnits::create(resource_counts));

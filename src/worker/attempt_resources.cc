@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "protocol/imports.h"
 #include "worker/attempt_table.h"
 
 namespace handoff::worker {
@@ -40,6 +41,24 @@ bool AttemptTable::has_resources(const Attempt& attempt, const ResourceCounts& u
   });
 }
 
+void AttemptTable::admit_attempt(Attempt& attempt) {
+  if (context_.has_disk_space(attempt.reserved_bytes)) return prepare_attempt(attempt);
+  if (!context_.may_gain_disk_space()) finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
+}
+
+std::map<AttemptTable::QueueKey, AttemptTable::Attempt*>::iterator AttemptTable::start_imports() {
+  auto entry = queue_.begin();
+  if (entry == queue_.end() || !entry->second->is_import()) return entry;
+  uint32_t active_count = std::ranges::count_if(running_, [](const auto& other) { return other.second->is_import(); });
+  while (entry != queue_.end() && entry->second->is_import()) {
+    Attempt& attempt = *(entry++)->second;
+    if (active_count++ >= kMaxRunningImportCount || context_.is_removing_directory(attempt.id.job)) continue;
+    if (attempt.phase == Phase::kQueued) admit_attempt(attempt);
+    if (attempt.phase == Phase::kPrepared) start_attempt(attempt);
+  }
+  return entry;
+}
+
 void AttemptTable::start_attempts() {
   const Config& config = context_.config;
   uint32_t free_cpus = config.cpus - used_cpus_;
@@ -52,7 +71,7 @@ void AttemptTable::start_attempts() {
   bool waits_for_disk = false;
   int32_t priority = 0;
   uint32_t preparing_cpus = 0;  // Of attempts with `priority` that let their equals go ahead.
-  for (auto entry = queue_.begin(); entry != queue_.end() && cpus_to_prepare > 0;) {
+  for (auto entry = start_imports(); entry != queue_.end() && cpus_to_prepare > 0;) {
     Attempt& attempt = *(entry++)->second;
     if (std::exchange(priority, attempt.assign->priority()) != attempt.assign->priority()) {
       free_cpus -= std::min(free_cpus, std::exchange(preparing_cpus, 0));
@@ -69,12 +88,9 @@ void AttemptTable::start_attempts() {
     if (attempt.phase == Phase::kQueued) {
       if (waiting_input_bytes > config.memory_bytes / 4) break;
       if (waits_for_disk) continue;
-      if (!context_.has_disk_space(attempt.reserved_bytes)) {
-        waits_for_disk = context_.may_gain_disk_space();
-        if (!waits_for_disk) finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
-        continue;
-      }
-      prepare_attempt(attempt);
+      admit_attempt(attempt);
+      waits_for_disk = attempt.phase == Phase::kQueued;
+      if (attempt.phase != Phase::kPreparing) continue;
     }
     if (attempt.phase == Phase::kPrepared && !secure_hinted_space(attempt)) {
       waits_for_disk = true;

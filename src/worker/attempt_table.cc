@@ -36,7 +36,7 @@ void AttemptTable::add_attempt(pb::Assign assign) {
   Attempt& attempt = attempts_[++last_sandbox_];
   attempt.sandbox = last_sandbox_;
   attempt.id = id;
-  attempt.cpus = std::clamp(spec.cpus(), 1U, context_.config.cpus);
+  attempt.cpus = spec.has_import_source() ? 0 : std::clamp(spec.cpus(), 1U, context_.config.cpus);
   attempt.memory_bytes = std::min(spec.memory_bytes(), context_.config.memory_bytes);
   attempt.reserved_bytes = assign.reserved_disk_bytes();
   for (const pb::ObjectContent& content : assign.input_contents()) attempt.input_bytes += content.size_bytes();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -72,17 +73,18 @@ class AttemptTable {
     bool is_acknowledged = false;
   };
 
-  // Sorts by descending priority, and then in the order of assignment.
-  using QueueKey = std::pair<int64_t, SandboxId>;
+  // Sorts the imports first, then by descending priority, and then in the order of assignment.
+  using QueueKey = std::tuple<bool, int64_t, SandboxId>;
 
   struct Attempt {
-    QueueKey get_queue_key() const { return {-int64_t{assign->priority()}, sandbox}; }
+    QueueKey get_queue_key() const { return {!is_import(), -int64_t{assign->priority()}, sandbox}; }
+    bool is_import() const { return assign->spec().has_import_source(); }
     ObjectId get_output_id(uint32_t index) const { return {id.job, assign->first_output_object() + index, id.attempt}; }
 
     SandboxId sandbox = 0;
     AttemptId id;
     std::shared_ptr<const pb::Assign> assign;
-    uint32_t cpus = 0;  // Clamped to the worker's capacity, as is memory_bytes.
+    uint32_t cpus = 0;  // Clamped to the worker's capacity, as is memory_bytes. 0 for an import.
     uint64_t memory_bytes = 0;
     uint64_t input_bytes = 0;
     Phase phase = Phase::kQueued;
@@ -116,6 +118,10 @@ class AttemptTable {
   std::optional<ObjectId> find_input(const Attempt& attempt, int index) const;
   // Whether the worker has the units that the attempt requests, in addition to `used_counts`.
   bool has_resources(const Attempt& attempt, const ResourceCounts& used_counts) const;
+  // Prepares and starts the queued imports, and returns the first other attempt of the queue.
+  std::map<QueueKey, Attempt*>::iterator start_imports();
+  // Prepares a queued attempt if the disk has space for it, and ends it as NOT_STARTED if waiting cannot help.
+  void admit_attempt(Attempt& attempt);
   void prepare_attempt(Attempt& attempt);
   void start_attempt(Attempt& attempt);
   void unpin_inputs(Attempt& attempt);

@@ -57,7 +57,7 @@ struct PrepareAttempt {
   std::vector<ObjectId> inputs;  // The local replica for each of spec.input_paths.
 };
 
-// Spawns the command of a prepared attempt. Answer: any number of PutStored, then AttemptExited.
+// Spawns the command of a prepared attempt, or starts its import. Answer: any number of PutStored, then AttemptExited.
 struct StartAttempt {
   SandboxId sandbox = 0;
 };

@@ -113,6 +113,7 @@ void ReplicaTable::remove_replica(const ObjectId& id) {
   const auto entry = replicas_.find(id);
   if (entry == replicas_.end()) return;
   release_file(id, entry->second);
+  set_scratch_bytes(entry->second, 0);
   downloading_ids_.erase(id);
   replicas_.erase(entry);
 }
@@ -143,7 +144,12 @@ void ReplicaTable::report_loss(const ObjectId& id) {
   to_proto(id, context_.add_report()->mutable_replica_lost()->mutable_id());
 }
 
+void ReplicaTable::set_scratch_bytes(Replica& replica, uint64_t size_bytes) {
+  context_.disk.reserved_bytes += size_bytes - std::exchange(replica.scratch_bytes, size_bytes);
+}
+
 void ReplicaTable::set_state(const ObjectId& id, Replica& replica, State state) {
+  set_scratch_bytes(replica, state == State::kDownloading ? replica.get_tree_bytes() : 0);
   if (state != State::kDownloading) {
     downloading_ids_.erase(id);
   } else if (replica.state != State::kDownloading) {
@@ -223,8 +229,9 @@ void ReplicaTable::admit_downloads() {
     Replica* replica = find_value(replicas_, id);
     if (replica == nullptr || replica->state != State::kWaiting) return true;
     const bool has_space = context_.has_disk_space(replica->content.size_bytes);
+    const bool has_tree_space = context_.has_disk_space(replica->content.size_bytes + replica->get_tree_bytes());
     if (deletions_.contains(id) || context_.is_removing_directory(id.job) ||
-        (!has_space && context_.may_gain_disk_space())) {
+        (!has_tree_space && context_.may_gain_disk_space())) {
       return false;
     }
     if (!has_space) {

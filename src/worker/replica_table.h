@@ -75,6 +75,9 @@ class ReplicaTable {
   enum class State : uint8_t { kWaiting, kDownloading, kFailed, kSyncing, kComplete };
 
   struct Replica {
+    // An exported directory arrives as a tree, which stays on the disk until its archive is complete.
+    uint64_t get_tree_bytes() const { return is_source_result && content.is_directory ? content.size_bytes : 0; }
+
     ObjectContent content;
     State state = State::kWaiting;
     bool has_file = false;           // Counted in DiskUsage.
@@ -91,6 +94,7 @@ class ReplicaTable {
     std::string source_address;
     std::string source_url;
     bool is_source_result = false;
+    uint64_t scratch_bytes = 0;  // Its part of DiskUsage::reserved_bytes.
     uint64_t received_bytes = 0;
     TimeUs started_at_us = 0;
   };
@@ -103,6 +107,7 @@ class ReplicaTable {
   };
 
   void set_state(const ObjectId& id, Replica& replica, State state);
+  void set_scratch_bytes(Replica& replica, uint64_t size_bytes);
   void start_download(const ObjectId& id, Replica& replica);
   void fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause,
                      const std::string& message = "");
