@@ -124,9 +124,12 @@ def _format_results_options(
     resume: bool = False,
     ignore_env: str | None = None,
     rerun_env: str | None = None,
+    verify: bool = False,
+    discard_replaced: bool = False,
 ) -> list[str]:
     options = _format_option("--results", None if results_directory is None else os.fsdecode(results_directory))
-    options += ["--resume"] if resume else []
+    flags = {"--resume": resume, "--verify": verify, "--discard-replaced": discard_replaced}
+    options += [flag for flag, is_set in flags.items() if is_set]
     return options + _format_option("--ignore-env", ignore_env) + _format_option("--rerun-env", rerun_env)
 
 
@@ -164,13 +167,15 @@ class Client:
         *,
         results_directory: PathArgument | None = None,
         resume: bool = False,
+        verify: bool = False,
+        discard_replaced: bool = False,
         ignore_env: str | None = None,
         rerun_env: str | None = None,
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
     ) -> int:
         """Returns the job id. With `results_directory`, a detached process collects the results."""
-        options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
+        options = _format_results_options(results_directory, resume, ignore_env, rerun_env, verify, discard_replaced)
         with _open_job_file(job) as path:
             return int(self._run_command("submit", str(path), *options, *_format_job_options(path, overrides, only)))
 
@@ -180,6 +185,8 @@ class Client:
         results_directory: PathArgument,
         *,
         resume: bool = False,
+        verify: bool = False,
+        discard_replaced: bool = False,
         ignore_env: str | None = None,
         rerun_env: str | None = None,
         local_worker_count: int | None = None,
@@ -187,7 +194,7 @@ class Client:
         only: str | Iterable[str] = (),
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
-        options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
+        options = _format_results_options(results_directory, resume, ignore_env, rerun_env, verify, discard_replaced)
         options += _format_option("--local", local_worker_count)
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options, *_format_job_options(path, overrides, only))
@@ -197,6 +204,7 @@ class Client:
         job: Job | PathArgument,
         results_directory: PathArgument,
         *,
+        verify: bool = False,
         ignore_env: str | None = None,
         rerun_env: str | None = None,
         local_worker_count: int | None = None,
@@ -205,16 +213,21 @@ class Client:
     ) -> dict[str, str]:
         """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
         with _open_job_file(job) as path:
-            options = _format_results_options(results_directory, True, ignore_env, rerun_env)
+            options = _format_results_options(results_directory, True, ignore_env, rerun_env, verify)
             options += _format_option("--local", local_worker_count) + _format_job_options(path, overrides, only)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}
 
     def collect_results(
-        self, job_id: int, results_directory: PathArgument, *, timeout_seconds: float | None = None
+        self,
+        job_id: int,
+        results_directory: PathArgument,
+        *,
+        discard_replaced: bool = False,
+        timeout_seconds: float | None = None,
     ) -> JobStatus:
         """Fetches results until the job ends. Raises JobFailedError."""
-        options = _format_results_options(results_directory)
+        options = _format_results_options(results_directory, discard_replaced=discard_replaced)
         return self._finish_job("collect", str(job_id), *options, timeout_seconds=timeout_seconds)
 
     def wait_for_job(self, job_id: int, *, timeout_seconds: float | None = None) -> JobStatus:

@@ -256,6 +256,11 @@ class CommandLine {
         ->allow_extra_args(false);
   }
 
+  CLI::Option* add_discard_option(CLI::App* command) {
+    return command->add_flag("--discard-replaced", job_.discards_replaced,
+                             "Delete what a result replaces, instead of moving it to DIR/.handoff/replaced");
+  }
+
   void add_submit_options(CLI::App* command, const std::string& results_description) {
     add_job_source(command);
     CLI::Option* results = add_directory(command, "--results", job_.results_directory, results_description);
@@ -265,6 +270,9 @@ class CommandLine {
     command
         ->add_flag("--dry-run", job_.is_dry_run, "Print the tasks that --resume would run and why, and change nothing")
         ->needs(resume);
+    command->add_flag("--verify", job_.verifies_results, "Read every result, instead of trusting its size and version")
+        ->needs(resume);
+    add_discard_option(command)->needs(results);
     add_variable_choice(command, "--ignore-env", VariableChoice::kIgnore,
                         "Keep results although these variables of the workers, or the files that these columns name, "
                         "have changed, as in NODE,SITE_*. DIR remembers names")
@@ -297,11 +305,11 @@ class CommandLine {
     add_job_source(add_command(&app_, "validate", "Check a job and print its arrays and an example sandbox",
                                [this] { return run_validate_command(common_, job_); }));
 
-    CLI::App* collect = add_command_on_job(
-        "collect", "Fetch a job's results as they appear, until the job ends",
-        [this] { return run_collect_command(common_, job_id_, job_.results_directory, overwrite_); });
+    CLI::App* collect = add_command_on_job("collect", "Fetch a job's results as they appear, until the job ends",
+                                           [this] { return run_collect_command(common_, job_id_, job_, overwrite_); });
     add_directory(collect, "--results", job_.results_directory, "Results go to DIR/TASK/OUTPUT")->required();
     collect->add_flag("--overwrite", overwrite_, "Replace files in DIR that this job did not deliver");
+    add_discard_option(collect);
     collect->footer(kJobExitCodes);
 
     add_command_on_job("wait", "Wait until a job ends", [this] {

@@ -50,6 +50,8 @@ struct JobArguments {
   std::filesystem::path results_directory;
   bool resume = false;
   bool is_dry_run = false;
+  bool verifies_results = false;
+  bool discards_replaced = false;
   VariableChoices variable_choices;
   uint32_t local_worker_count = 0;
 };
@@ -64,8 +66,8 @@ CommandResult run_compiled_job(const CommonArguments& common, const JobArguments
 CommandResult run_validate_command(const CommonArguments& common, const JobArguments& arguments);
 CommandResult run_run_command(const CommonArguments& common, const JobArguments& arguments);
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments);
-CommandResult run_collect_command(const CommonArguments& common, uint32_t job,
-                                  const std::filesystem::path& results_directory, bool overwrite);
+CommandResult run_collect_command(const CommonArguments& common, uint32_t job, const JobArguments& arguments,
+                                  bool overwrite);
 CommandResult run_wait_command(const CommonArguments& common, uint32_t job);
 CommandResult run_cancel_command(const CommonArguments& common, uint32_t job);
 

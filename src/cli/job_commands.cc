@@ -15,7 +15,6 @@
 #include "client/collector.h"
 #include "client/held_job.h"
 #include "client/result_directory.h"
-#include "client/result_times.h"
 #include "client/resume.h"
 #include "client/unselected_results.h"
 #include "job/array_selection.h"
@@ -48,7 +47,7 @@ void print_definition_changes(const std::map<std::string, uint64_t>& task_counts
   }
 }
 
-void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
+void print_resume_plan(const ResumedJob& resumed, const ResultStore& store) {
   print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
                            resumed.current_result_count, resumed.skipped_task_count, resumed.remaining_task_count));
   print_definition_changes(resumed.definition_change_counts);
@@ -67,35 +66,36 @@ void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   }
   if (!resumed.unrelated_results.empty()) {
     print_notice(fmt::format("{} results of earlier jobs, such as {}, are not part of this job and are not removed",
-                             resumed.unrelated_results.size(),
-                             (directory / resumed.unrelated_results.front()).string()));
+                             resumed.unrelated_results.size(), store.locate_result(resumed.unrelated_results.front())));
   }
 }
 
 // Names the arrays outside --only whose results are older than a change of an ancestor.
-void warn_about_changed_ancestors(const CompiledJob& job, const fs::path& directory) {
-  if (job.complete_graph == nullptr || directory.empty()) return;
-  const absl::StatusOr<Manifest> manifest = load_manifest(directory);
-  if (!manifest.ok()) {
-    print_notice(fmt::format("warning: cannot check the results outside --only: {}", get_message(manifest.status())));
-    return;
-  }
-  const std::set<std::string> names = list_arrays_with_changed_ancestors(*job.complete_graph, *manifest, directory);
-  if (names.empty()) return;
+void warn_about_changed_ancestors(const CompiledJob& job, ResultStore& store, Manifest* manifest) {
+  if (job.complete_graph == nullptr) return;
+  const absl::Status status = store.update_manifest(manifest);
+  const absl::StatusOr<std::set<std::string>> names =
+      status.ok() ? list_arrays_with_changed_ancestors(*job.complete_graph, *manifest, store) : status;
+  if (!names.ok())
+    return print_notice(
+        fmt::format("warning: cannot check the results outside --only: {}", get_message(names.status())));
+  if (names->empty()) return;
   print_notice(
       fmt::format("warning: results of {} are outdated, because a task upstream was recomputed with different "
                   "outputs; run --resume without --only to recompute them",
-                  fmt::join(names, ",")));
+                  fmt::join(*names, ",")));
 }
 
 // Keeps the current results outside --only newer than those that `job` has recomputed or dated later.
 void date_unselected_results(const CompiledJob& job, const fs::path& directory) {
   if (job.complete_graph == nullptr || directory.empty()) return;
   Manifest manifest;
+  DirectoryStore store(directory);
   const absl::StatusOr<ResumedJob> resumed =
-      plan_resume({.graph = job.complete_graph}, directory, &manifest, {.reads_results = false});
-  if (resumed.ok()) return set_result_times(resumed->raised_times_ns);
-  print_notice(fmt::format("warning: cannot date the results outside --only: {}", get_message(resumed.status())));
+      plan_resume({.graph = job.complete_graph}, store, &manifest, {.verifies_results = false});
+  const absl::Status status = resumed.ok() ? record_kept_results(*resumed, store, &manifest) : resumed.status();
+  if (!status.ok())
+    print_notice(fmt::format("warning: cannot date the results outside --only: {}", get_message(status)));
 }
 
 struct JobComparison {
@@ -106,8 +106,9 @@ struct JobComparison {
 struct PreparedJob {
   ResumedJob resumed;  // Without --resume and --only, only `job` is set.
   std::string token = generate_submit_token();
-  std::shared_ptr<ResultClaim> claim;                                 // Null without --results.
-  ChangeStamps stamps;                                                // Of the existing results, before any was read.
+  std::shared_ptr<ResultClaim> claim;  // Null without --results.
+  std::unique_ptr<ResultStore> store;  // Likewise.
+  bool discards_replaced = false;
   std::shared_ptr<Manifest> manifest = std::make_shared<Manifest>();  // As in JobBinding.
   JobComparison comparison;                                           // If it is attached.
   bool has_connected = false;  // The scheduler has answered, so the submit continues through any outage.
@@ -119,14 +120,6 @@ struct PreparedJob {
 bool has_results(const JobGraph& graph) {
   return std::ranges::any_of(std::views::iota(0U, graph.get_object_count()),
                              [&](ObjectIndex object) { return graph.is_result(object); });
-}
-
-std::vector<std::string> list_results(const JobGraph& graph) {
-  std::vector<std::string> paths;
-  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
-    if (graph.is_result(object)) paths.push_back(graph.get_object_name(object));
-  }
-  return paths;
 }
 
 ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, bool resume) {
@@ -141,7 +134,6 @@ ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, 
 JobSources list_sources(const CompiledJob& job) {
   JobSources sources;
   sources.add_paths(job.graph->get_data().source_paths);
-  sources.add_external_files(job.graph->list_external_files());
   return sources;
 }
 
@@ -224,9 +216,11 @@ absl::StatusOr<std::optional<HeldJob>> fetch_held_job(const CommonArguments& com
 // Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler. A dry run
 // needs neither the scheduler nor a choice for each changed variable.
 absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobArguments& arguments,
-                                      const CompiledJob& job, Manifest* manifest) {
-  ResumeOptions options{.choices = arguments.variable_choices, .explains_tasks = arguments.is_dry_run};
-  HANDOFF_RETURN_IF_ERROR(update_manifest(arguments.results_directory, manifest));
+                                      const CompiledJob& job, ResultStore& store, Manifest* manifest) {
+  ResumeOptions options{.choices = arguments.variable_choices,
+                        .explains_tasks = arguments.is_dry_run,
+                        .reads_all_results = arguments.verifies_results};
+  HANDOFF_RETURN_IF_ERROR(store.update_manifest(manifest));
   const absl::StatusOr<std::optional<HeldJob>> held_job = fetch_held_job(common, arguments, *job.graph, *manifest);
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(held_job.status());
   if (absl::IsAlreadyExists(held_job.status()))
@@ -245,11 +239,11 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
         options.held_job->id));
   }
   const std::jthread notice = schedule_notice("computing the checksums of the results");
-  HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, arguments.results_directory, manifest, options));
+  HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, store, manifest, options));
   print_choices(resumed.choices);
   const absl::Status choice_status = check_variables_chosen(resumed);
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(choice_status);
-  print_resume_plan(resumed, arguments.results_directory);
+  print_resume_plan(resumed, store);
   if (options.held_job && arguments.is_dry_run) {
     print_notice(
         fmt::format("job {} is held: of the tasks that remain, those that it has finished and that are unchanged would "
@@ -263,11 +257,11 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
 // Plans a job with --only and without --resume, whose results are absent. It uses the current results upstream. One
 // that a change outside the job may have outdated is recomputed without a choice, because it is not replaced.
 absl::StatusOr<ResumedJob> plan_selection(const CommonArguments& common, const JobArguments& arguments,
-                                          const CompiledJob& job, Manifest* manifest) {
+                                          const CompiledJob& job, ResultStore& store, Manifest* manifest) {
   ResumeOptions options{.reruns_checks = true};
   HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
   const std::jthread notice = schedule_notice("computing the checksums of the results");
-  return plan_resume(job, arguments.results_directory, manifest, options);
+  return plan_resume(job, store, manifest, options);
 }
 
 absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common, const JobArguments& arguments,
@@ -295,14 +289,16 @@ absl::Status allow_overwrite_since_submit(ResultClaim& claim) {
 
 // A job whose submit was incomplete runs no further task, and ends once its results are collected. Returns whether the
 // job of `claim` is such a job, which has then ended or is held.
-absl::StatusOr<bool> collect_stopped_job(const CommonArguments& common, const ResultClaim& claim) {
+absl::StatusOr<bool> collect_stopped_job(const CommonArguments& common, const JobArguments& arguments,
+                                         const ResultClaim& claim) {
   const JobId id = claim.get_record().job;
   HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client->poll_status(id, 0));
   if (status.upload_error().empty() || status.state() != "collecting") return false;
   print_notice(fmt::format("job {} was not completely submitted; collecting its results before the resume", id));
   raise_descriptor_limit();
-  HANDOFF_ASSIGN_OR_RETURN(const JobBinding binding, bind_job(*client, id, claim.get_directory(), /*overwrite=*/false));
+  HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_job(*client, id, claim.get_directory(), /*overwrite=*/false));
+  binding.discards_replaced = arguments.discards_replaced;
   HANDOFF_RETURN_IF_ERROR(allow_overwrite_since_submit(*binding.claim));
   HANDOFF_RETURN_IF_ERROR(collect_results(*client, binding).status());
   return true;
@@ -311,10 +307,12 @@ absl::StatusOr<bool> collect_stopped_job(const CommonArguments& common, const Re
 // Claims the job's result paths and checks it against the results directory.
 absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const JobArguments& arguments,
                                         CompiledJob compiled_job) {
-  PreparedJob prepared{.resumed = {.job = std::move(compiled_job)}};
+  PreparedJob prepared{.resumed = {.job = std::move(compiled_job)}, .discards_replaced = arguments.discards_replaced};
   const CompiledJob& job = prepared.resumed.job;
   const fs::path& directory = arguments.results_directory;
   if (directory.empty()) return prepared;
+  prepared.store = std::make_unique<DirectoryStore>(directory);
+  ResultStore& store = *prepared.store;
   HANDOFF_RETURN_IF_ERROR(check_directory_outside_uploads(job, directory));
   // A directory of an unknown version must stay unchanged.
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory, prepared.manifest.get()));
@@ -326,7 +324,7 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   HANDOFF_RETURN_IF_ERROR(
       ResultDirectory::check_claimed_paths(*prepared.claim, list_sources(job), prepared.manifest.get()));
   if (prepared.is_attached()) {
-    HANDOFF_ASSIGN_OR_RETURN(const bool was_stopped, collect_stopped_job(common, *prepared.claim));
+    HANDOFF_ASSIGN_OR_RETURN(const bool was_stopped, collect_stopped_job(common, arguments, *prepared.claim));
     if (was_stopped) {
       prepared.claim.reset();
       return prepare_job(common, arguments, std::move(prepared.resumed.job));
@@ -350,18 +348,16 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
     HANDOFF_RETURN_IF_ERROR(check_unclaimed_jobs(*client, *prepared.claim, *prepared.manifest));
     HANDOFF_RETURN_IF_ERROR(record_ended_jobs(*client, directory, prepared.manifest));
   }
-  if (!arguments.resume) HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
+  if (!arguments.resume) HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, store));
   if (arguments.resume || (job.complete_graph != nullptr && !prepared.manifest->results.empty())) {
-    for (const std::string& path : list_results(job.complete_graph ? *job.complete_graph : *job.graph))
-      prepared.stamps[path] = compute_change_stamp(directory / path);
     const auto plan_job = arguments.resume ? resume_job : plan_selection;
-    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_job(common, arguments, job, prepared.manifest.get()));
-    set_result_times(prepared.resumed.raised_times_ns);
+    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_job(common, arguments, job, store, prepared.manifest.get()));
   }
   for (const ClaimRecord& other_claim : other_claims)
     HANDOFF_RETURN_IF_ERROR(check_concurrent_job(job, *prepared.manifest, other_claim));
   HANDOFF_RETURN_IF_ERROR(
-      record_submit(prepared.resumed, shorten_token(prepared.token), directory, prepared.manifest.get()));
+      record_submit(prepared.resumed, shorten_token(prepared.token), store, prepared.manifest.get()));
+  HANDOFF_RETURN_IF_ERROR(record_kept_results(prepared.resumed, store, prepared.manifest.get()));
   HANDOFF_RETURN_IF_ERROR(prepared.claim->evict_previous_owners());
   return prepared;
 }
@@ -380,7 +376,8 @@ CommandResult print_remaining_tasks(const CommonArguments& common, const JobArgu
   const absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
   if (!job.ok()) return report_invalid_job(job.status());
   Manifest manifest;
-  HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, resume_job(common, arguments, *job, &manifest));
+  DirectoryStore store(arguments.results_directory);
+  HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, resume_job(common, arguments, *job, store, &manifest));
   const absl::Status path_status =
       check_result_paths(arguments.results_directory, manifest, list_results(*job->graph), list_sources(*job));
   if (!path_status.ok()) print_notice(fmt::format("the resume would be refused: {}", get_message(path_status)));
@@ -420,7 +417,7 @@ absl::Status bind_submitted_job(JobSession& session, const PreparedJob& prepared
   if (prepared.claim->get_record().may_overwrite) {
     HANDOFF_RETURN_IF_ERROR(claim_results(prepared.resumed, binding.job, prepared.claim->get_directory()));
   }
-  for (const std::string& path : prepared.resumed.kept_results) binding.kept_stamps[path] = prepared.stamps.at(path);
+  binding.discards_replaced = prepared.discards_replaced;
   return session.set_binding(std::move(binding));
 }
 
@@ -432,6 +429,7 @@ absl::StatusOr<pb::JobStatus> attach_to_job(JobSession& session, const PreparedJ
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client.poll_status(id, 0));
   HANDOFF_RETURN_IF_ERROR(allow_overwrite_since_submit(*claim));
   HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_claimed_job(client, status, claim, prepared.manifest));
+  binding.discards_replaced = prepared.discards_replaced;
   HANDOFF_RETURN_IF_ERROR(session.set_binding(std::move(binding)));
   return status;
 }
@@ -456,10 +454,14 @@ fs::path get_collector_log_path(JobId job, const fs::path& directory) {
   return directory / kMetadataDirectoryName / fmt::format("collect-{}.log", job);
 }
 
-absl::StatusOr<pid_t> start_detached_collector(const CommonArguments& common, JobId job, const fs::path& directory) {
-  return spawn_handoff({"collect", fmt::to_string(job), "--results", fs::absolute(directory), "--access",
-                        fs::absolute(common.access_path)},
-                       get_collector_log_path(job, directory), ChildLifetime::kDetached);
+absl::StatusOr<pid_t> start_detached_collector(const CommonArguments& common, JobId job,
+                                               const JobArguments& arguments) {
+  const fs::path& directory = arguments.results_directory;
+  std::vector<std::string> words = {"collect",   fmt::to_string(job),
+                                    "--results", fs::absolute(directory),
+                                    "--access",  fs::absolute(common.access_path)};
+  if (arguments.discards_replaced) words.emplace_back("--discard-replaced");
+  return spawn_handoff(words, get_collector_log_path(job, directory), ChildLifetime::kDetached);
 }
 
 // Returns once a collector uses the directory of `claim`, or has finished. The access file is then no longer needed.
@@ -542,8 +544,8 @@ CommandResult run_compiled_job(const CommonArguments& common, const JobArguments
   if (!status.ok()) return report_submit_error(status.status());
   CommandResult result = session.follow_job(status->id());
   // After a signal or an error, the job may still be running.
-  if (result.ok() && (*result == kExitSuccess || *result == kExitFailure))
-    warn_about_changed_ancestors(prepared->resumed.job, arguments.results_directory);
+  if (prepared->store != nullptr && result.ok() && (*result == kExitSuccess || *result == kExitFailure))
+    warn_about_changed_ancestors(prepared->resumed.job, *prepared->store, prepared->manifest.get());
   date_unselected_results(prepared->resumed.job, arguments.results_directory);
   if (!result.ok() || *result != kExitSuccess) return result;
   if (prepared->comparison.status.ok() && prepared->comparison.lacks_worker) {
@@ -571,8 +573,10 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   const fs::path& directory = arguments.results_directory;
   session.erase_progress();
   date_unselected_results(prepared->resumed.job, directory);
+  if (const std::string notice = prepared->store ? describe_replaced_files(*prepared->store) : ""; !notice.empty())
+    print_notice(notice);
   const absl::StatusOr<pid_t> collector_id =
-      directory.empty() ? 0 : start_detached_collector(common, status->id(), directory);
+      directory.empty() ? 0 : start_detached_collector(common, status->id(), arguments);
   HANDOFF_RETURN_IF_ERROR(session.upload_job_files(status->id()));
   status->clear_unsaved_file_count();
   session.erase_progress();
@@ -584,16 +588,17 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   return kExitSuccess;
 }
 
-CommandResult run_collect_command(const CommonArguments& common, uint32_t job, const fs::path& results_directory,
+CommandResult run_collect_command(const CommonArguments& common, uint32_t job, const JobArguments& arguments,
                                   bool overwrite) {
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   JobSession session(common, access);
-  absl::StatusOr<JobBinding> binding = bind_job(session.get_client(), job, results_directory, overwrite);
+  absl::StatusOr<JobBinding> binding = bind_job(session.get_client(), job, arguments.results_directory, overwrite);
   if (absl::IsAlreadyExists(binding.status())) {
     session.erase_progress();
     return report_invalid_job(binding.status());
   }
   HANDOFF_RETURN_IF_ERROR(binding.status());
+  binding->discards_replaced = arguments.discards_replaced;
   HANDOFF_RETURN_IF_ERROR(session.set_binding(*std::move(binding)));
   return session.follow_job(job);
 }

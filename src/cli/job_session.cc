@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/sleep.h"
+#include "base/units.h"
 #include "cli/printer.h"
 #include "client/collector.h"
 
@@ -16,6 +17,14 @@ namespace {
 constexpr int kExitSignalBase = 128;
 
 }  // namespace
+
+std::string describe_replaced_files(ResultStore& store) {
+  const std::optional<uint64_t> size_bytes = store.measure_replaced_files();
+  if (!size_bytes) return "";
+  return fmt::format("{} has {} of files that results have replaced; delete it if you do not need them",
+                     store.locate_result(fmt::format("{}/{}", kMetadataDirectoryName, kReplacedDirectoryName)),
+                     format_size(*size_bytes));
+}
 
 JobSession::JobSession(const CommonArguments& common, const Access& access, const TemporaryCluster* cluster)
     : common_(common),
@@ -156,6 +165,10 @@ int JobSession::report_end(pb::JobStatus status) {
   if (cluster_ != nullptr && status.task_counts().failed() > 0) {
     const absl::Status error = report_failures(status.id());
     if (!error.ok() && !absl::IsNotFound(error)) display_.show_notice(get_message(error));
+  }
+  if (binding_) {
+    DirectoryStore store(binding_->claim->get_directory());
+    if (const std::string notice = describe_replaced_files(store); !notice.empty()) display_.show_notice(notice);
   }
   display_.show_summary(status);
   if (cluster_ == nullptr && status.task_counts().failed() > 0) {

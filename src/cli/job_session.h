@@ -11,6 +11,7 @@
 #include "cli/process.h"
 #include "cli/progress.h"
 #include "client/job_binding.h"
+#include "client/result_store.h"
 #include "client/submitter.h"
 
 namespace handoff {
@@ -62,5 +63,8 @@ class JobSession {
   std::string detach_message_;
   InterruptHandler interrupt_handler_;
 };
+
+// Returns a notice with the size of what deliveries have moved aside in `store`, or an empty string.
+std::string describe_replaced_files(ResultStore& store);
 
 }  // namespace handoff

@@ -49,6 +49,11 @@ absl::Status unpack_result(const StagedResult& result) {
                   format_checksum(unpacked->digest.checksum), format_checksum(content.checksum)));
 }
 
+struct Download {
+  pb::ObjectLocation location;
+  std::filesystem::path staged_path;
+};
+
 // A pipeline of three stages. The calling thread lists results, a pool downloads them to the staging directory, and
 // one thread installs and confirms whatever has arrived during its previous sync.
 class Collector {
@@ -135,10 +140,6 @@ class Collector {
     changed_.notify_all();
   }
 
-  std::filesystem::path get_download_path(const pb::ObjectLocation& location) const {
-    return directory_.get_staging_directory() / fmt::to_string(location.id().object());
-  }
-
   void run_downloads(const std::stop_token& stop) {
     DataClient data_client(client_.get_tls());
     while (!stop.stop_requested()) {
@@ -146,13 +147,16 @@ class Collector {
       std::vector<ObjectDownload> downloads;
       downloads.reserve(locations.size());
       for (const pb::ObjectLocation& location : locations) {
+        const absl::StatusOr<std::filesystem::path> staging = directory_.prepare_staging_directory(location.path());
+        if (!staging.ok()) return stop_with_error(staging.status());
         downloads.push_back({from_proto(location.id()),
                              from_proto(location.content()),
                              {location.addresses().begin(), location.addresses().end()},
-                             get_download_path(location)});
+                             *staging / fmt::to_string(location.id().object())});
       }
       data_client.download_objects(downloads, [&](size_t index, const absl::Status& status) {
-        status.ok() ? installs_.push_items({locations[index]}) : handle_download_failure(locations[index], status);
+        if (!status.ok()) return handle_download_failure(locations[index], status);
+        installs_.push_items({{locations[index], downloads[index].path}});
       });
     }
   }
@@ -186,13 +190,13 @@ class Collector {
     return active_objects_.at(location.id().object());
   }
 
-  absl::StatusOr<std::vector<StagedResult>> stage_results(const std::vector<pb::ObjectLocation>& locations) {
+  absl::StatusOr<std::vector<StagedResult>> stage_results(const std::vector<Download>& downloads) {
     std::vector<StagedResult> results;
     std::vector<size_t> directory_indexes;
-    for (const pb::ObjectLocation& location : locations) {
-      set_modification_time(get_download_path(location).c_str(), location.content().modified_at_ns());
+    for (const auto& [location, staged_path] : downloads) {
+      set_modification_time(staged_path.c_str(), location.content().modified_at_ns());
       if (location.content().is_directory()) directory_indexes.push_back(results.size());
-      results.push_back({get_download_path(location),
+      results.push_back({staged_path,
                          location.path(),
                          {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt()},
                          get_digest_change_count(location)});
@@ -206,15 +210,15 @@ class Collector {
 
   absl::Status run_installs(const std::stop_token& stop) {
     while (true) {
-      const std::vector<pb::ObjectLocation> locations = installs_.pop_items(stop, kMaxActiveCount);
-      if (locations.empty()) return absl::OkStatus();
-      HANDOFF_ASSIGN_OR_RETURN(const std::vector<StagedResult> results, stage_results(locations));
+      const std::vector<Download> downloads = installs_.pop_items(stop, kMaxActiveCount);
+      if (downloads.empty()) return absl::OkStatus();
+      HANDOFF_ASSIGN_OR_RETURN(const std::vector<StagedResult> results, stage_results(downloads));
       pb::ClientRequest request = binding_.make_collect_request();
-      for (const pb::ObjectLocation& location : locations) *request.mutable_collect()->add_delivered() = location.id();
+      for (const auto& [location, staged_path] : downloads) *request.mutable_collect()->add_delivered() = location.id();
       HANDOFF_RETURN_IF_ERROR(directory_.install_results(results));
       HANDOFF_RETURN_IF_ERROR(confirming_client_.call_until_answered(request, stop).status());
       const std::lock_guard lock(mutex_);
-      for (const pb::ObjectLocation& location : locations) {
+      for (const auto& [location, staged_path] : downloads) {
         active_objects_.erase(location.id().object());
         failures_.erase(location.id().object());
       }
@@ -229,7 +233,7 @@ class Collector {
   const JobKey job_;
   ResultDirectory& directory_;
   WorkQueue<pb::ObjectLocation> downloads_;
-  WorkQueue<pb::ObjectLocation> installs_;
+  WorkQueue<Download> installs_;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable changed_;
@@ -261,8 +265,7 @@ absl::Status renew_rerun_records(SchedulerClient& client, JobKey job, ResultDire
   return directory.renew_records(hashes);
 }
 
-absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const JobBinding& binding,
-                                                ChangeStamps* verified) {
+absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const JobBinding& binding) {
   auto directory = ResultDirectory::open(*binding.claim, binding.job, binding.manifest);
   if (absl::IsAlreadyExists(directory.status())) {
     client.get_observer().on_notice(fmt::format("{}; waiting for it", get_message(directory.status())));
@@ -282,6 +285,7 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
   if (binding.is_read_only) return first_status;
   const bool has_kept_results = first_status.kept_result_count() > 0;
   (*directory)->set_has_kept_results(has_kept_results);
+  (*directory)->set_discards_replaced(binding.discards_replaced);
   CheckRecorder check_recorder(client, binding.job, *binding.claim, has_kept_results);
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
   HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
@@ -289,27 +293,24 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
       (status.state() == "failed" && status.rerun_count() > 0))
     HANDOFF_RETURN_IF_ERROR(renew_rerun_records(client, binding.job, **directory));
   HANDOFF_RETURN_IF_ERROR(check_recorder.finish_recording());
-  for (const auto& [path, stamp] : (*directory)->take_install_stamps()) (*verified)[path] = stamp;
   return status;
 }
 
-absl::Status check_finished_job(SchedulerClient& client, const JobBinding& binding, const pb::JobStatus& status,
-                                const ChangeStamps& verified) {
+absl::Status check_finished_job(SchedulerClient& client, const JobBinding& binding, const pb::JobStatus& status) {
   const std::filesystem::path& directory = binding.claim->get_directory();
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory, binding.manifest.get()));
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, fetch_deliveries(client, binding.job.job));
   restore_kept_ranges(binding.job, reply.kept_result_hashes(), binding.manifest.get());
-  HANDOFF_RETURN_IF_ERROR(check_results_complete(directory, *binding.manifest, binding.job, status, verified));
+  HANDOFF_RETURN_IF_ERROR(check_results_complete(directory, binding.manifest.get(), binding.job, status));
   return check_result_versions(directory, *binding.manifest, binding.job, reply.result_hashes());
 }
 
 }  // namespace
 
 absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, const JobBinding& binding) {
-  ChangeStamps verified = binding.kept_stamps;
-  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, collect_until_end(client, binding, &verified));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, collect_until_end(client, binding));
   absl::Status check_status;
-  if (status.state() == "finished") check_status = check_finished_job(client, binding, status, verified);
+  if (status.state() == "finished") check_status = check_finished_job(client, binding, status);
   check_status.Update(binding.claim->release());
   HANDOFF_RETURN_IF_ERROR(check_status);
   return status;
@@ -327,8 +328,7 @@ absl::Status record_ended_jobs(SchedulerClient& client, const std::filesystem::p
     HANDOFF_RETURN_IF_ERROR(claim.status());
     const JobBinding binding{
         .job = job, .directory = status.results_directory(), .claim = *std::move(claim), .manifest = manifest};
-    ChangeStamps stamps;
-    HANDOFF_RETURN_IF_ERROR(collect_until_end(client, binding, &stamps).status());
+    HANDOFF_RETURN_IF_ERROR(collect_until_end(client, binding).status());
   }
   return absl::OkStatus();
 }

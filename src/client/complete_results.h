@@ -9,9 +9,9 @@
 
 namespace handoff {
 
-// Returns `graph`, in which some tasks require their optional inputs: the producer of each intact result that the job
-// writes again or reads, and its ancestors. The other ancestors of its readers require only those that depend on a
-// task of one of the result's samples. `graph` has the tasks and inputs of the plan's graph.
+// Returns `graph`, in which these tasks and all their ancestors require their optional inputs: the producer of each
+// intact result that the job writes again or reads, and each task that descends from a kept result whose ancestors have
+// optional inputs. `graph` has the tasks and inputs of the plan's graph.
 absl::StatusOr<std::shared_ptr<const JobGraph>> protect_complete_results(std::shared_ptr<const JobGraph> graph,
                                                                          const ResumePlan& plan);
 

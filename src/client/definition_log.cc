@@ -8,13 +8,10 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
-#include "base/file.h"
 #include "job/names.h"
 
 namespace handoff {
 namespace {
-
-namespace fs = std::filesystem;
 
 // Starts each append. The newline before it ends a line that a crash has truncated.
 constexpr std::string_view kHeader = "\nhandoff-definitions\t1\n";
@@ -61,10 +58,6 @@ struct StoredDefinition {
   absl::string_view digests;
 };
 
-fs::path get_log_path(const fs::path& results_directory) {
-  return results_directory / kMetadataDirectoryName / "definitions";
-}
-
 uint64_t hash_task_name(const JobGraph& graph, TaskIndex task) { return hash_bytes(graph.get_task_name(task)).low; }
 
 // Returns by the hash of each task's name its last definition that `manifest` has a record of.
@@ -103,7 +96,7 @@ std::vector<std::string> compare_definitions(const Definition& earlier, const De
 
 }  // namespace
 
-absl::Status append_definitions(const JobGraph& graph, const fs::path& results_directory) {
+std::string format_definitions(const JobGraph& graph) {
   std::string text(kHeader);
   std::string labels;
   Definition definition;
@@ -114,17 +107,13 @@ absl::Status append_definitions(const JobGraph& graph, const fs::path& results_d
     fmt::format_to(std::back_inserter(text), FMT_COMPILE("{:x}\t{:x}\t{}\n"), hash_task_name(graph, task),
                    graph.get_fingerprint(task), definition.digests);
   }
-  const fs::path path = get_log_path(results_directory);
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(results_directory));
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_APPEND, kUserFileMode));
-  return add_context(write_all(file.get(), text), path.string());
+  return text;
 }
 
 std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,
                                                                       const std::vector<bool>& is_skipped,
                                                                       const Manifest& manifest,
-                                                                      const fs::path& results_directory) {
-  const std::string text = read_file(get_log_path(results_directory)).value_or("");
+                                                                      const std::string& text) {
   if (!text.starts_with(kHeader)) return {};
   const auto definitions = parse_log(text, manifest);
   std::map<TaskIndex, std::vector<std::string>> changes_by_task;

@@ -2,7 +2,6 @@
 // depends on them, so they are not synced, and damaged lines are ignored. docs/formats.md describes the file.
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -11,14 +10,14 @@
 
 namespace handoff {
 
-// Appends the tasks that `graph` runs.
-absl::Status append_definitions(const JobGraph& graph, const std::filesystem::path& results_directory);
+// Returns the text to append for the tasks that `graph` runs.
+std::string format_definitions(const JobGraph& graph);
 
 // For each task that `is_skipped` does not mark, compares the command, `env` and columns with those of its last run
-// that `manifest` records. Returns phrases such as "column note is new", for the tasks that have any.
+// that `text` and `manifest` record. Returns phrases such as "column note is new", for the tasks that have any.
 std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,
                                                                       const std::vector<bool>& is_skipped,
                                                                       const Manifest& manifest,
-                                                                      const std::filesystem::path& results_directory);
+                                                                      const std::string& text);
 
 }  // namespace handoff

@@ -92,16 +92,7 @@ absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& 
   sources.add_paths(reply.source_paths());
   // These may have moved since the submit, and a graph of release 0.4.0 has no source paths.
   for (const auto& [object, path] : binding.claim->get_record().upload_paths) sources.paths.push_back(path);
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files, fetch_external_files(client, binding.job.job));
-  sources.add_external_files(files);
-  HANDOFF_RETURN_IF_ERROR(ResultDirectory::check_claimed_paths(*binding.claim, sources, binding.manifest.get()));
-  // The job has already replaced the paths that it has delivered.
-  std::vector<std::string> paths = binding.claim->get_record().result_paths;
-  std::erase_if(paths, [&](const std::string& path) {
-    const auto record = binding.manifest->results.find(path);
-    return record != binding.manifest->results.end() && record->second.job.matches(binding.job);
-  });
-  return check_moved_sources(binding.claim->get_directory(), *binding.manifest, paths, sources);
+  return ResultDirectory::check_claimed_paths(*binding.claim, sources, binding.manifest.get());
 }
 
 // For a job that was submitted without a results directory.

@@ -16,7 +16,7 @@ struct JobBinding {
   std::shared_ptr<ResultClaim> claim;
   // The lines that this process has parsed. A large manifest is slow to parse, so each step continues from the last.
   std::shared_ptr<Manifest> manifest;
-  ChangeStamps kept_stamps;  // Of the results that this process has kept, from before it verified them.
+  bool discards_replaced = false;  // The collector keeps no ReplacedFiles.
   // The job had ended and had no claim in the directory, which may be another job's by now. Nothing is recorded for it.
   bool is_read_only = false;
 

@@ -166,6 +166,19 @@ void parse_ancestors_line(const Fields& fields, Manifest* manifest) {
   manifest->kept_ancestors[token] = std::move(fingerprints);
 }
 
+void parse_versions_line(const Fields& fields, Manifest* manifest) {
+  if (fields.size() != 3 || (fields[0] != "versions" && fields[0] != "refuted")) return;
+  for (const absl::string_view digits : absl::StrSplit(fields[1], ',')) {
+    uint64_t hash = 0;
+    if (!absl::SimpleHexAtoi(digits, &hash) || hash == 0) continue;
+    if (fields[0] == "versions") {
+      manifest->versions.insert(hash);
+    } else {
+      manifest->versions.erase(hash);
+    }
+  }
+}
+
 void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
@@ -173,6 +186,7 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   parse_external_line(fields, manifest);
   parse_missing_line(fields, manifest);
   parse_ancestors_line(fields, manifest);
+  parse_versions_line(fields, manifest);
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, *manifest, &job)) {
     for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= !other_job.matches(job);
     manifest->is_superseded.try_emplace(job, false);
@@ -221,21 +235,11 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   }
 }
 
-uint64_t compute_tree_stamp(const fs::path& path, int stat_flags) {
-  struct stat status;
-  if (::fstatat(AT_FDCWD, path.c_str(), &status, stat_flags) != 0) return 0;
-  uint64_t stamp =
-      mix_bits(mix_bits(mix_bits(status.st_ino) + status.st_ctim.tv_sec) + status.st_ctim.tv_nsec) + status.st_size;
-  if (!S_ISDIR(status.st_mode)) return stamp | 1;
-  const absl::StatusOr<std::vector<std::string>> names = list_directory(path);
-  if (!names.ok()) return 0;
-  for (const std::string& name : *names) stamp = mix_bits(stamp) + compute_tree_stamp(path / name, AT_SYMLINK_NOFOLLOW);
-  return stamp | 1;
-}
-
 }  // namespace
 
-uint64_t compute_change_stamp(const fs::path& path) { return compute_tree_stamp(path, 0); }
+uint64_t hash_version(uint64_t stamp, const ObjectContent& content) {
+  return stamp == 0 ? 0 : mix_bits(mix_bits(stamp + content.checksum.low) + content.checksum.high) + content.size_bytes;
+}
 
 uint64_t shorten_token(std::string_view token) { return std::max<uint64_t>(hash_bytes(token).low, 1); }
 
@@ -271,17 +275,6 @@ uint64_t Manifest::get_external_revision(uint64_t token) const {
   return entry == external_revisions_at_submit.end() ? 0 : entry->second;
 }
 
-int64_t get_change_time_ns(const fs::path& path) {
-  struct stat status;
-  if (::lstat(path.c_str(), &status) != 0) return 0;
-  int64_t time_ns = status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
-  if (!S_ISDIR(status.st_mode)) return time_ns;
-  const absl::StatusOr<std::vector<std::string>> names = list_directory(path);
-  if (!names.ok()) return 0;
-  for (const std::string& name : *names) time_ns = std::max(time_ns, get_change_time_ns(path / name));
-  return time_ns;
-}
-
 bool has_entry(const fs::path& path) {
   std::error_code error;
   return fs::exists(fs::symlink_status(path, error));
@@ -289,7 +282,10 @@ bool has_entry(const fs::path& path) {
 
 absl::StatusOr<FileDescriptor> lock_metadata(const fs::path& directory) {
   const fs::path lock_path = directory / kMetadataDirectoryName / "lock";
-  HANDOFF_RETURN_IF_ERROR(make_directories(lock_path.parent_path()));
+  HANDOFF_RETURN_IF_ERROR(make_directories(directory));
+  // The metadata has sample names and partial results. Unlike chmod, mkdir never clears an inherited set-group-ID bit.
+  if (::mkdir(lock_path.parent_path().c_str(), kPrivateDirectoryMode) != 0 && errno != EEXIST)
+    return make_errno_status(errno, lock_path.parent_path().string());
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, open_file(lock_path, O_RDWR | O_CREAT, kUserFileMode));
   if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) return make_errno_status(errno, lock_path.string());
   return lock;
@@ -334,6 +330,12 @@ std::string format_result_line(std::string_view path, const ResultRecord& record
                      record.attempt, record.fingerprint, record.content.size_bytes,
                      format_checksum(record.content.checksum), absl::Utf8SafeCEscape({path.data(), path.size()}),
                      record.revision, kEndField);
+}
+
+std::string format_versions_line(std::vector<uint64_t> hashes, bool are_refuted) {
+  std::erase(hashes, 0);
+  if (hashes.empty()) return "";
+  return fmt::format("{}\t{:x}\t{}\n", are_refuted ? "refuted" : "versions", fmt::join(hashes, ","), kEndField);
 }
 
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record) {
@@ -448,7 +450,7 @@ std::string format_directory_line(uint64_t directory_id) {
   return fmt::format("id\t{:016x}\t{}\n", directory_id, kEndField);
 }
 
-absl::Status append_to_manifest(const fs::path& results_directory, std::string_view lines) {
+absl::Status append_to_manifest(const fs::path& results_directory, std::string_view lines, bool is_durable) {
   const fs::path path = get_manifest_path(results_directory);
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_APPEND);
   if (absl::IsNotFound(file.status()))
@@ -456,7 +458,7 @@ absl::Status append_to_manifest(const fs::path& results_directory, std::string_v
   HANDOFF_RETURN_IF_ERROR(file.status());
   // The leading newline ends a line that a crash has truncated.
   absl::Status status = write_all(file->get(), fmt::format("\n{}", lines));
-  if (status.ok()) status = sync_file(file->get());
+  if (status.ok() && is_durable) status = sync_file(file->get());
   return add_context(status, path.string());
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <filesystem>
 #include <map>
@@ -22,6 +23,9 @@ namespace handoff {
 
 // The hidden entry of a results directory that holds the manifest and partial downloads.
 inline constexpr std::string_view kMetadataDirectoryName = ".handoff";
+// These two are entries of it. The first one has what deliveries have found at their result paths.
+inline constexpr std::string_view kReplacedDirectoryName = "replaced";
+inline constexpr std::string_view kDefinitionsName = "definitions";
 
 // Returns the 64 bits by which a results directory knows the job with this submit token. Never 0.
 uint64_t shorten_token(std::string_view token);
@@ -48,6 +52,10 @@ struct ResultRecord {
 
   bool operator==(const ResultRecord&) const = default;
 };
+
+// Returns the number that stands for the fact that whatever has the ResultStamp::stamp `stamp` has `content`. It is
+// 0, which no manifest records, for an unknown stamp.
+uint64_t hash_version(uint64_t stamp, const ObjectContent& content);
 
 // The outputs or the logs of a task that a delivered result or a recorded check descends from.
 struct DigestRecord {
@@ -114,11 +122,12 @@ struct MissingFiles {
 };
 
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
-// bytes. Readers that depend on the bytes verify them.
+// bytes. Only `versions` does.
 struct Manifest {
   // The last record of each path, unless a later one lies in that path.
   absl::flat_hash_map<std::string, ResultRecord> results;
-  std::optional<JobKey> overwriting_job;  // That of the last overwrite line, unless another job's line follows.
+  absl::flat_hash_set<uint64_t> versions;  // From hash_version.
+  std::optional<JobKey> overwriting_job;   // That of the last overwrite line, unless another job's line follows.
   // For every job that has a line: whether the overwrite line of another job follows its first one.
   std::map<JobKey, bool> is_superseded;
   absl::flat_hash_map<uint64_t, DigestRecord> digests;          // By fingerprint.
@@ -160,12 +169,6 @@ struct Manifest {
 
 // Returns whether `path` names anything, including a dangling symbolic link.
 bool has_entry(const std::filesystem::path& path);
-// Returns a value that changes whenever `path` or anything below it is replaced or modified, or 0 after an error.
-// Follows `path` itself if it is a symbolic link.
-uint64_t compute_change_stamp(const std::filesystem::path& path);
-using ChangeStamps = absl::flat_hash_map<std::string, uint64_t>;  // By TASK/OUTPUT.
-// Returns the latest ctime of `path` and of everything below it, or 0 after an error.
-int64_t get_change_time_ns(const std::filesystem::path& path);
 
 // Creates the metadata directory and waits for its lock, which clients hold while they change the directory.
 absl::StatusOr<FileDescriptor> lock_metadata(const std::filesystem::path& results_directory);
@@ -179,6 +182,8 @@ absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_dire
 absl::Status update_manifest(const std::filesystem::path& results_directory, Manifest* manifest);
 
 std::string format_result_line(std::string_view path, const ResultRecord& record);
+// `hashes` are from hash_version. Returns nothing without one.
+std::string format_versions_line(std::vector<uint64_t> hashes, bool are_refuted = false);
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record);
 // Without a `record`, the line revokes an earlier success.
 std::string format_check_line(uint64_t fingerprint, std::optional<CheckRecord> record);
@@ -202,7 +207,9 @@ std::string format_planned_line(uint64_t token, uint64_t revision);
 std::string format_ancestors_line(uint64_t token, const std::vector<uint32_t>& fingerprints);
 std::string format_directory_line(uint64_t directory_id);
 
-// Appends `lines` and syncs them. The metadata directory must exist, and the caller must exclude other writers.
-absl::Status append_to_manifest(const std::filesystem::path& results_directory, std::string_view lines);
+// Appends `lines`, and syncs them if `is_durable`. The metadata directory must exist, and the caller must exclude other
+// writers.
+absl::Status append_to_manifest(const std::filesystem::path& results_directory, std::string_view lines,
+                                bool is_durable = true);
 
 }  // namespace handoff

@@ -1,4 +1,4 @@
-// Protects a result that a cell of its own job names as an input.
+// Finds the results that cells of their own job name.
 #pragma once
 
 #include <filesystem>
@@ -8,14 +8,6 @@
 #include "job/job_graph.h"
 
 namespace handoff {
-
-// Fails if a task that is not skipped would replace a recorded result that is or contains an external file of `graph`,
-// and the result has either been modified, or was made with another fingerprint before any job named that file.
-// The latter also holds for a skipped task, but not if only the commands of its descendants name the file. Also fails
-// for an unrecorded file at a result path in an external directory, and for a modified result in a directory that the
-// job names in `results_directory`.
-absl::Status check_named_results(const JobGraph& graph, const std::vector<bool>& is_skipped, const Manifest& manifest,
-                                 const std::filesystem::path& results_directory);
 
 // Returns, by path, the producer of the result of `graph` that each of `paths` is or lies in.
 absl::flat_hash_map<std::string, TaskIndex> find_result_producers(const JobGraph& graph,

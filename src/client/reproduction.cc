@@ -22,7 +22,9 @@ absl::StatusOr<Contents> find_current_results(const JobGraph& graph, const std::
   Contents contents;
   if (results_directory.empty()) return contents;
   HANDOFF_ASSIGN_OR_RETURN(const auto ancestors, make_resumed_graph(graph, find_unneeded_tasks(graph, is_target), {}));
-  const ResumePlan plan(*ancestors, manifest, results_directory, {.choices = {{"*", VariableChoice::kIgnore}}});
+  DirectoryStore store(results_directory);
+  HANDOFF_ASSIGN_OR_RETURN(ResultInventory inventory, ResultInventory::load(store, manifest, list_results(*ancestors)));
+  const ResumePlan plan(*ancestors, manifest, inventory, {.choices = {{"*", VariableChoice::kIgnore}}});
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
     if (plan.is_kept(object)) contents[object] = plan.get_content(object);
   }

@@ -6,37 +6,29 @@
 
 #include <algorithm>
 
-#include "base/parallel.h"
-#include "job/local_files.h"
+#include "client/result_inventory.h"
 #include "protocol/result_hash.h"
 
 namespace handoff {
 namespace {
 
-constexpr size_t kStatThreadCount = 8;
-
-struct Result {
-  std::string path;
-  ObjectContent content;
-  uint64_t verified_stamp = 0;
-  bool is_intact = false;
-};
-
-void check_files(std::vector<Result>& results) {
-  run_in_parallel(results.size(), kStatThreadCount, [&](size_t index) {
-    Result& result = results[index];
-    result.is_intact = result.verified_stamp != 0 && result.verified_stamp == compute_change_stamp(result.path);
-  });
-  std::vector<Result*> hashed_results;
-  std::vector<std::string> paths;
-  for (Result& result : results) {
-    if (!result.is_intact && check_upload(result.path).ok())
-      paths.push_back(hashed_results.emplace_back(&result)->path);
-  }
-  const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(paths);
+// Returns those of `paths` that are missing or lack their recorded bytes.
+absl::StatusOr<std::vector<std::string>> list_changed_results(ResultStore& store, Manifest* manifest,
+                                                              std::vector<std::string> paths) {
+  HANDOFF_ASSIGN_OR_RETURN(ResultInventory inventory, ResultInventory::load(store, *manifest, paths));
+  const auto missing =
+      std::ranges::partition(paths, [&](const std::string& path) { return inventory.find_version(path) != nullptr; });
+  std::vector<std::string> changed_paths(missing.begin(), missing.end());
+  paths.erase(missing.begin(), missing.end());
+  const std::vector<bool> is_intact = inventory.verify_results(paths, /*reads_all=*/false);
+  HANDOFF_RETURN_IF_ERROR(inventory.get_status());
   for (size_t index = 0; index < paths.size(); ++index) {
-    hashed_results[index]->is_intact = contents[index].ok() && *contents[index] == hashed_results[index]->content;
+    if (!is_intact[index]) changed_paths.push_back(paths[index]);
   }
+  // Without these lines, the next resume reads those results again.
+  if (std::string lines = inventory.format_version_lines(); !lines.empty())
+    store.append_lines(manifest, [&] { return lines; }).IgnoreError();
+  return changed_paths;
 }
 
 absl::Status check_assumed_environment(const Manifest& manifest, JobKey job) {
@@ -57,35 +49,32 @@ absl::Status check_assumed_environment(const Manifest& manifest, JobKey job) {
 
 }  // namespace
 
-absl::Status check_results_complete(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
-                                    const pb::JobStatus& status, const ChangeStamps& verified) {
-  std::vector<Result> results;
-  for (const auto& [path, record] : manifest.results) {
-    const bool is_kept = manifest.is_kept(job.token, record);
-    if (!is_kept && !record.job.matches(job)) continue;
-    const auto stamp = verified.find(path);
-    results.push_back({directory / path, record.content, stamp == verified.end() ? 0 : stamp->second});
+absl::Status check_results_complete(const std::filesystem::path& directory, Manifest* manifest, JobKey job,
+                                    const pb::JobStatus& status) {
+  std::vector<std::string> results;
+  for (const auto& [path, record] : manifest->results) {
+    if (manifest->is_kept(job.token, record) || record.job.matches(job)) results.push_back(path);
   }
   // Release 0.2.0 did not record which results a job kept.
-  const bool has_unknown_kept_results = manifest.is_superseded.contains(job.without_token());
+  const bool has_unknown_kept_results = manifest->is_superseded.contains(job.without_token());
   const uint64_t expected_count = status.result_count() + (has_unknown_kept_results ? 0 : status.kept_result_count());
   if (results.size() < expected_count) {
     const pb::ResultsDirectory& other = status.results_directory();
-    const bool is_elsewhere = other.id() != 0 && other.id() != manifest.directory_id;
+    const bool is_elsewhere = other.id() != 0 && other.id() != manifest->directory_id;
     return absl::FailedPreconditionError(
         fmt::format("job {} finished, but {} has only {} of its {} results; the others {}", job.job, directory.string(),
                     results.size(), expected_count,
                     is_elsewhere ? "were delivered to " + other.path()
                                  : "are in another directory, or a later job has replaced them"));
   }
-  HANDOFF_RETURN_IF_ERROR(check_assumed_environment(manifest, job));
-  check_files(results);
-  std::erase_if(results, [](const Result& result) { return result.is_intact; });
+  HANDOFF_RETURN_IF_ERROR(check_assumed_environment(*manifest, job));
+  DirectoryStore store(directory);
+  HANDOFF_ASSIGN_OR_RETURN(results, list_changed_results(store, manifest, std::move(results)));
   if (results.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("job {} finished, but {} of its results, such as {}, were deleted or modified after their delivery; "
                   "`run --resume` recomputes them",
-                  job.job, results.size(), std::ranges::min(results, {}, &Result::path).path));
+                  job.job, results.size(), store.locate_result(std::ranges::min(results))));
 }
 
 void restore_kept_ranges(JobKey job, absl::Span<const uint64_t> kept_result_hashes, Manifest* manifest) {

@@ -12,10 +12,9 @@
 namespace handoff {
 
 // Returns an error unless every result that the job of `status` has delivered or kept is in `directory` and matches
-// `manifest`. `job` is that job's key. `verified` has the results whose bytes this process has verified, which are
-// hashed again only if their stamps have changed.
-absl::Status check_results_complete(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
-                                    const pb::JobStatus& status, const ChangeStamps& verified);
+// `manifest`. `job` is that job's key. Records the versions of the results that it had to read.
+absl::Status check_results_complete(const std::filesystem::path& directory, Manifest* manifest, JobKey job,
+                                    const pb::JobStatus& status);
 
 // Returns an error unless `manifest` has a result of `job` for each of `result_hashes`, which are from the scheduler.
 // Either of the two may have been restored from a backup.

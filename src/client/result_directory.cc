@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/parallel.h"
 #include "base/random.h"
+#include "client/file_version.h"
 #include "client/path_sync.h"
 #include "client/result_overlap.h"
 #include "protocol/result_hash.h"
@@ -20,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStagingPrefix = "partial-";
+constexpr size_t kHashThreadCount = 8;
 
 absl::Status remove_stale_staging_directories(const fs::path& metadata_directory) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(metadata_directory));
@@ -51,8 +54,12 @@ absl::Status ResultDirectory::prepare(const fs::path& directory) {
     changed_directories.push_back(path);
   }
   HANDOFF_RETURN_IF_ERROR(add_context(lock_metadata(directory).status(), "cannot write to the results directory"));
-  // The metadata has sample names and partial results. A directory that another user owns keeps its mode.
-  ::chmod((directory / kMetadataDirectoryName).c_str(), 0700);
+  // An earlier release or a copy may have left the metadata readable. A directory that another user owns keeps its
+  // mode.
+  const fs::path metadata_directory = directory / kMetadataDirectoryName;
+  if (struct stat status;
+      ::stat(metadata_directory.c_str(), &status) == 0 && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    ::chmod(metadata_directory.c_str(), kPrivateDirectoryMode | (status.st_mode & S_ISGID));
   return sync_paths(changed_directories);
 }
 
@@ -105,9 +112,8 @@ absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const Res
   HANDOFF_RETURN_IF_ERROR(make_directories(staging));
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor staging_lock, lock_directory(staging));
 
-  std::unique_ptr<ResultDirectory> result(new ResultDirectory(claim));
+  std::unique_ptr<ResultDirectory> result(new ResultDirectory(claim, staging));
   result->directory_ = directory;
-  result->staging_directory_ = staging;
   result->staging_lock_ = std::move(staging_lock);
   result->job_ = job;
   result->manifest_ = std::move(manifest);
@@ -118,9 +124,13 @@ ResultDirectory::~ResultDirectory() {
   // After an error, the next collector removes the directory.
   if (const auto lock = lock_metadata(directory_); lock.ok()) {
     staging_lock_.reset();
-    remove_recursively(staging_directory_).IgnoreError();
-    sync_directory(staging_directory_.parent_path()).IgnoreError();
+    remove_recursively(staging_area_.get_path()).IgnoreError();
+    sync_directory(staging_area_.get_path().parent_path()).IgnoreError();
   }
+}
+
+absl::StatusOr<fs::path> ResultDirectory::prepare_staging_directory(std::string_view path) {
+  return staging_area_.prepare_directory(directory_ / path);
 }
 
 absl::Status ResultDirectory::check_target(const StagedResult& result) const {
@@ -140,9 +150,6 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
 }
 
 absl::Status ResultDirectory::append_records(std::span<const StagedResult> results) {
-  HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
-  if (!results.empty() && !claim_.is_held()) return describe_lost_claim(directory_, job_.job);
-  for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
   std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(*manifest_);
   // Revision 0 outdates a result that has a digest among its ancestors.
   const bool is_superseded = manifest_->has_changed_since_plan(job_.token, has_kept_results_);
@@ -172,6 +179,48 @@ absl::Status ResultDirectory::rename_result(const StagedResult& result) const {
   return make_errno_status(errno, "cannot write " + target.string());
 }
 
+// The bytes that a delivery brings are not lost, and a rerun makes the job's own earlier delivery obsolete.
+void ResultDirectory::find_discardable_files(std::span<const StagedResult> results,
+                                             ReplacedFiles* replaced_files) const {
+  run_in_parallel(results.size(), kHashThreadCount, [&](size_t index) {
+    const StagedResult& result = results[index];
+    std::vector<ObjectContent> contents = {result.record.content};
+    const auto record = manifest_->results.find(result.path);
+    if (record != manifest_->results.end() && record->second.job.matches(job_))
+      contents.push_back(record->second.content);
+    if (is_safe_relative_path(result.path)) replaced_files->allow_discard(result.path, contents);
+  });
+}
+
+absl::Status ResultDirectory::replace_targets(std::span<const StagedResult> results,
+                                              const std::set<fs::path>& target_directories,
+                                              ReplacedFiles* replaced_files) {
+  const auto move_aside = [&](const StagedResult& result) {
+    return discards_replaced_ ? absl::OkStatus() : replaced_files->move_aside(result.path);
+  };
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
+  if (!claim_.is_held()) return describe_lost_claim(directory_, job_.job);
+  for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
+  for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(move_aside(result));
+  HANDOFF_RETURN_IF_ERROR(replaced_files->sync_renames());
+  // The records come first, so that after a crash the job still owns every file that it has renamed.
+  HANDOFF_RETURN_IF_ERROR(append_records(results));
+  for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  std::vector<uint64_t> versions;
+  for (const StagedResult& result : results) {
+    const std::optional<FileVersion> staged = read_file_version(result.staged_path);
+    // Another program may have written to the path during the syncs.
+    HANDOFF_RETURN_IF_ERROR(move_aside(result));
+    HANDOFF_RETURN_IF_ERROR(replaced_files->sync_renames());
+    HANDOFF_RETURN_IF_ERROR(rename_result(result));
+    const std::optional<FileVersion> installed = read_file_version(directory_ / result.path);
+    if (staged && installed && staged->write_stamp == installed->write_stamp)
+      versions.push_back(hash_version(installed->stamp, result.record.content));
+  }
+  // A version that a crash loses only costs one read of its result.
+  return append_to_manifest(directory_, format_versions_line(std::move(versions)), /*is_durable=*/false);
+}
+
 absl::Status ResultDirectory::install_results(std::span<const StagedResult> results) {
   std::vector<fs::path> staged_paths;
   std::set<fs::path> target_directories = {directory_};
@@ -182,15 +231,12 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     }
   }
   HANDOFF_RETURN_IF_ERROR(sync_trees(std::move(staged_paths)));
+  ReplacedFiles replaced_files(directory_, job_.token);
+  if (!discards_replaced_) find_discardable_files(results, &replaced_files);
   {
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
-    // The records come first, so that after a crash the job still owns every file that it has renamed.
-    HANDOFF_RETURN_IF_ERROR(append_records(results));
-    for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
-    for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(rename_result(result));
+    HANDOFF_RETURN_IF_ERROR(replace_targets(results, target_directories, &replaced_files));
   }
-  for (const StagedResult& result : results)
-    install_stamps_[result.path] = compute_change_stamp(directory_ / result.path);
   return sync_paths({target_directories.begin(), target_directories.end()});
 }
 
@@ -198,6 +244,7 @@ absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fing
   if (fingerprints.empty()) return absl::OkStatus();
   digest_tracker_.invalidate_digests(fingerprints);
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
   return claim_.is_held() ? append_records({}) : absl::OkStatus();
 }
 

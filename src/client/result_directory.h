@@ -13,8 +13,10 @@
 #include "base/file_descriptor.h"
 #include "client/digest_tracker.h"
 #include "client/manifest.h"
+#include "client/replaced_files.h"
 #include "client/result_claim.h"
 #include "client/result_overlap.h"
+#include "client/staging_area.h"
 
 namespace handoff {
 
@@ -54,16 +56,19 @@ class ResultDirectory {
   static absl::Status append_lines(const std::filesystem::path& directory, Manifest* manifest,
                                    absl::FunctionRef<std::string()> format_lines);
 
-  const std::filesystem::path& get_staging_directory() const { return staging_directory_; }
+  // Returns the directory in which to download the result `path`. Thread-safe.
+  absl::StatusOr<std::filesystem::path> prepare_staging_directory(std::string_view path);
   // Its digests are written before the next result.
   DigestTracker& get_digest_tracker() { return digest_tracker_; }
 
-  // Renames `results` to their paths. On success they are durable. Fails without a change if the job has lost its
-  // claim, or a path holds something that it may not replace.
+  // Renames `results` to their paths, and what those hold to ReplacedFiles. On success both are durable. Fails without
+  // a change if the job has lost its claim, or a path holds something that it may not replace.
   absl::Status install_results(std::span<const StagedResult> results);
 
   // Records that the job has kept results, which this directory's manifest may not know.
   void set_has_kept_results(bool has_kept_results) { has_kept_results_ = has_kept_results; }
+
+  void set_discards_replaced(bool discards_replaced) { discards_replaced_ = discards_replaced; }
 
   // Requires that the job has finished, and that the tracker has its final digests. Records the results with
   // `result_hashes` again, because a rerun delivers only the outputs that it has changed.
@@ -72,25 +77,27 @@ class ResultDirectory {
   // Durably outdates the results that descend from the tasks with `fingerprints`.
   absl::Status invalidate_digests(absl::Span<const uint64_t> fingerprints);
 
-  // Returns the stamps of the results just after their installation.
-  ChangeStamps take_install_stamps() { return std::move(install_stamps_); }
-
  private:
-  explicit ResultDirectory(const ResultClaim& claim) : claim_(claim) {}
+  ResultDirectory(const ResultClaim& claim, std::filesystem::path staging_directory)
+      : claim_(claim), staging_area_(std::move(staging_directory)) {}
 
-  // Requires the metadata lock.
+  void find_discardable_files(std::span<const StagedResult> results, ReplacedFiles* replaced_files) const;
+  // These require the metadata lock.
   absl::Status append_records(std::span<const StagedResult> results);
   absl::Status check_target(const StagedResult& result) const;
   absl::Status rename_result(const StagedResult& result) const;
+  absl::Status replace_targets(std::span<const StagedResult> results,
+                               const std::set<std::filesystem::path>& target_directories,
+                               ReplacedFiles* replaced_files);
 
   const ResultClaim& claim_;
   std::filesystem::path directory_;
-  std::filesystem::path staging_directory_;
+  StagingArea staging_area_;
   FileDescriptor staging_lock_;
   JobKey job_;
   std::shared_ptr<Manifest> manifest_;
   DigestTracker digest_tracker_;
-  ChangeStamps install_stamps_;
+  bool discards_replaced_ = false;
   bool has_kept_results_ = false;
 };
 

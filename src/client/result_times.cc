@@ -76,8 +76,8 @@ ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, con
     for (auto [time_ns, object] : kept_outputs) {
       if (time_ns < previous_ns) {
         // A result that was older already at its delivery got its time from its task, as by tar.
-        const fs::path path = results_directory / graph.get_object_name(object);
-        if (get_delivery_time_ns(path) <= previous_ns) {
+        const std::string path = graph.get_object_name(object);
+        if (results_directory.empty() || get_delivery_time_ns(results_directory / path) <= previous_ns) {
           time_ns = previous_ns += kOutputTimeStepNs;
           times.raised_times_ns[path] = kept_contents->at(object).modified_at_ns = time_ns;
         }
@@ -89,13 +89,24 @@ ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, con
   return times;
 }
 
-void set_result_times(const std::map<fs::path, int64_t>& times_ns) {
-  for (const auto& [path, time_ns] : times_ns) {
+std::string set_result_times(const fs::path& results_directory, const Manifest& manifest,
+                             const std::map<std::string, int64_t>& times_ns) {
+  std::vector<uint64_t> versions;
+  for (const auto& [name, time_ns] : times_ns) {
+    const fs::path path = results_directory / name;
+    const auto record = manifest.results.find(name);
+    if (record == manifest.results.end()) continue;
+    const auto hash_present_version = [&] {
+      return hash_version(read_file_version(path).value_or(FileVersion{}).stamp, record->second.content);
+    };
+    const bool is_known = manifest.versions.contains(hash_present_version());
     set_modification_time(path.c_str(), time_ns);
     std::error_code error;
     for (fs::recursive_directory_iterator entry(path, error); entry != end(entry); entry.increment(error))
       set_modification_time(entry->path().c_str(), time_ns);
+    if (is_known) versions.push_back(hash_present_version());
   }
+  return format_versions_line(std::move(versions));
 }
 
 }  // namespace handoff

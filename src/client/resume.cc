@@ -11,7 +11,6 @@
 #include "client/definition_log.h"
 #include "client/named_results.h"
 #include "client/result_directory.h"
-#include "client/result_overlap.h"
 #include "client/result_times.h"
 #include "client/unselected_results.h"
 #include "job/resumed_graph.h"
@@ -20,15 +19,12 @@
 namespace handoff {
 namespace {
 
-std::vector<std::string> list_unrelated_results(const JobGraph& graph, const Manifest& manifest,
-                                                const std::filesystem::path& results_directory) {
-  absl::flat_hash_set<std::string> result_names;
-  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
-    if (graph.is_result(object)) result_names.insert(graph.get_object_name(object));
-  }
+// Returns the recorded paths that are not among `result_paths`, sorted.
+std::vector<std::string> list_other_paths(const std::vector<std::string>& result_paths, const Manifest& manifest) {
+  const absl::flat_hash_set<std::string_view> path_set(result_paths.begin(), result_paths.end());
   std::vector<std::string> paths;
   for (const auto& [path, record] : manifest.results) {
-    if (!result_names.contains(path) && has_entry(results_directory / path)) paths.push_back(path);
+    if (!path_set.contains(path)) paths.push_back(path);
   }
   std::ranges::sort(paths);
   return paths;
@@ -92,40 +88,44 @@ absl::Status plan_takeover(const HeldJob& held_job, const JobGraph& graph, const
 
 }  // namespace
 
-absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::path& results_directory) {
-  if (!has_entry(results_directory)) return absl::OkStatus();
-  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
-    if (!graph.is_result(object)) continue;
-    if (const std::filesystem::path path = results_directory / graph.get_object_name(object); has_entry(path)) {
-      return absl::AlreadyExistsError(
-          fmt::format("result {} already exists; pass --resume to keep current results and replace outdated ones, or "
-                      "choose another --results directory",
-                      path.string()));
-    }
+absl::Status check_results_absent(const JobGraph& graph, ResultStore& store) {
+  const std::vector<std::string> paths = list_results(graph);
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::optional<ResultStamp>> versions, store.read_versions(paths));
+  const std::filesystem::path directory = store.get_directory();
+  for (size_t index = 0; index < paths.size(); ++index) {
+    // A dangling symbolic link has no version.
+    if (!versions[index] && (directory.empty() || !has_entry(directory / paths[index]))) continue;
+    return absl::AlreadyExistsError(
+        fmt::format("result {} already exists; pass --resume to keep current results and replace outdated ones, or "
+                    "choose another --results directory",
+                    store.locate_result(paths[index])));
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                       Manifest* manifest, const ResumeOptions& options) {
+absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, ResultStore& store, Manifest* manifest,
+                                       const ResumeOptions& options) {
   const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
-  HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, manifest));
-  if (options.reads_results) {
-    HANDOFF_RETURN_IF_ERROR(check_paths_responsive(graph, results_directory));
-    HANDOFF_RETURN_IF_ERROR(check_command_sources(results_directory, *manifest, *job.graph));
-  }
-  const ResumePlan plan(graph, *manifest, results_directory, options, job.is_selected);
-  if (options.reads_results)
-    HANDOFF_RETURN_IF_ERROR(check_named_results(graph, plan.get_skipped_tasks(), *manifest, results_directory));
+  const std::filesystem::path results_directory = store.get_directory();
+  HANDOFF_RETURN_IF_ERROR(store.update_manifest(manifest));
+  if (options.verifies_results) HANDOFF_RETURN_IF_ERROR(check_paths_responsive(graph, results_directory));
+  std::vector<std::string> paths = list_results(graph);
+  std::vector<std::string> other_paths = list_other_paths(paths, *manifest);
+  paths.insert(paths.end(), other_paths.begin(), other_paths.end());
+  HANDOFF_ASSIGN_OR_RETURN(ResultInventory inventory, ResultInventory::load(store, *manifest, std::move(paths)));
+  std::erase_if(other_paths, [&](const std::string& path) { return inventory.find_version(path) == nullptr; });
+  const ResumePlan plan(graph, *manifest, inventory, options, job.is_selected);
+  HANDOFF_RETURN_IF_ERROR(inventory.get_status());
   ResumedJob resumed{.job = job,
-                     .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
+                     .unrelated_results = std::move(other_paths),
                      .current_result_count = plan.count_current_results(),
                      .manifest_bytes = manifest->parsed_bytes,
                      .choices = plan.get_choices(),
                      .changed_variables = plan.get_changed_variables(),
                      .changed_files = plan.get_changed_files(),
                      .supplied_tasks = plan.get_supplied_tasks(),
-                     .definition_change_counts = plan.count_definition_changes()};
+                     .definition_change_counts = plan.count_definition_changes(),
+                     .version_lines = inventory.format_version_lines()};
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
@@ -144,7 +144,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   if (resumed.skipped_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
   std::vector<uint64_t> expected_digests = plan.list_expected_digests();
   if (job.complete_graph != nullptr) {
-    HANDOFF_RETURN_IF_ERROR(protect_unselected_results(graph, *manifest, results_directory, options, job.is_selected,
+    HANDOFF_RETURN_IF_ERROR(protect_unselected_results(graph, *manifest, inventory, options, job.is_selected,
                                                        plan.get_skipped_tasks(), &expected_digests));
   }
   ResultTimes times = plan_result_times(graph, plan, results_directory, &supplied_contents);
@@ -154,13 +154,24 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
                            make_resumed_graph(*selected, plan.get_skipped_tasks(), supplied_contents,
                                               std::move(expected_digests), std::move(times.limits_ns)));
-  add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
+  if (!results_directory.empty())
+    add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
   if (options.held_job) HANDOFF_RETURN_IF_ERROR(plan_takeover(*options.held_job, graph, plan, *manifest, resumed));
   return resumed;
 }
 
-std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, const Manifest& manifest,
-                                                         const std::filesystem::path& results_directory) {
+absl::Status record_kept_results(const ResumedJob& resumed, ResultStore& store, Manifest* manifest) {
+  if (!resumed.version_lines.empty())
+    HANDOFF_RETURN_IF_ERROR(store.append_lines(manifest, [&] { return resumed.version_lines; }));
+  if (store.get_directory().empty() || resumed.raised_times_ns.empty()) return absl::OkStatus();
+  return store.append_lines(
+      manifest, [&] { return set_result_times(store.get_directory(), *manifest, resumed.raised_times_ns); });
+}
+
+absl::StatusOr<std::set<std::string>> list_arrays_with_changed_ancestors(const JobGraph& graph,
+                                                                         const Manifest& manifest, ResultStore& store) {
+  HANDOFF_ASSIGN_OR_RETURN(const ResultInventory inventory,
+                           ResultInventory::load(store, manifest, list_results(graph)));
   std::set<std::string> names;
   std::vector<uint64_t> revisions(graph.get_task_count());
   for (const TaskIndex task : graph.get_topological_order()) {
@@ -177,7 +188,7 @@ std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, 
       if (!graph.is_result(object)) continue;
       const auto record = manifest.results.find(graph.get_object_name(object));
       if (record != manifest.results.end() && record->second.revision < revisions[task] &&
-          has_entry(results_directory / record->first))
+          inventory.find_version(record->first) != nullptr)
         names.insert(graph.get_array(settings.array).name);
     }
   }
@@ -240,11 +251,10 @@ absl::Status check_live_job_current(const CompiledJob& job, const std::filesyste
   return absl::OkStatus();
 }
 
-absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
-                           Manifest* manifest) {
-  HANDOFF_RETURN_IF_ERROR(append_definitions(*resumed.job.graph, results_directory));
+absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStore& store, Manifest* manifest) {
+  HANDOFF_RETURN_IF_ERROR(store.append_definitions(format_definitions(*resumed.job.graph)));
   const uint64_t planned_revision = manifest->revision;
-  return ResultDirectory::append_lines(results_directory, manifest, [&] {
+  return store.append_lines(manifest, [&] {
     std::string lines = format_choice_lines(resumed.choices, *manifest) +
                         format_missing_lines(token, find_missing_files(*resumed.job.graph, *manifest)) +
                         format_external_lines(token, resumed.job.graph->list_external_files(), *manifest) +

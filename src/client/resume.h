@@ -9,8 +9,8 @@
 
 namespace handoff {
 
-// Returns an error that names a result of `graph` whose path exists in `results_directory`, if there is one.
-absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::path& results_directory);
+// Returns an error that names a result of `graph` whose path exists in `store`, if there is one.
+absl::Status check_results_absent(const JobGraph& graph, ResultStore& store);
 
 struct ResumedJob {
   CompiledJob job;
@@ -30,18 +30,22 @@ struct ResumedJob {
   std::map<std::string, uint64_t> definition_change_counts;
   std::string held_environment_line;  // The manifest may lack the environment that `supplied_tasks` refer to.
   uint64_t assumed_token = 0;         // As in AssumedEnvironment. 0: the plan needs no assumption.
-  std::map<std::filesystem::path, int64_t> raised_times_ns;  // For set_result_times.
+  std::string version_lines;          // From ResultInventory.
+  std::map<std::string, int64_t> raised_times_ns;  // For set_result_times.
 };
 
 // Reduces `job` to the tasks that its ResumePlan runs. Writes no file, and updates `manifest`.
 // `options.explains_tasks` fills `explanations`.
-absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                       Manifest* manifest, const ResumeOptions& options = {});
+absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, ResultStore& store, Manifest* manifest,
+                                       const ResumeOptions& options = {});
 
-// Returns the arrays of `graph` that have a result in `results_directory` that is older than a change of the outputs of
+// Records the versions that the plan of `resumed` has verified, and dates the kept results of a directory as it says.
+absl::Status record_kept_results(const ResumedJob& resumed, ResultStore& store, Manifest* manifest);
+
+// Returns the arrays of `graph` that have a result in `store` that is older than a change of the outputs of
 // one of its ancestors. Reads no result.
-std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, const Manifest& manifest,
-                                                         const std::filesystem::path& results_directory);
+absl::StatusOr<std::set<std::string>> list_arrays_with_changed_ancestors(const JobGraph& graph,
+                                                                         const Manifest& manifest, ResultStore& store);
 
 // Fails, and names them, if a result is outdated by variables or paths for which the user has made no choice.
 absl::Status check_variables_chosen(const ResumedJob& resumed);
@@ -51,10 +55,9 @@ absl::Status check_variables_chosen(const ResumedJob& resumed);
 absl::Status check_live_job_current(const CompiledJob& job, const std::filesystem::path& results_directory,
                                     const Manifest& manifest, const ResumeOptions& options);
 
-// Records in `results_directory` what later commands must know about `resumed`, which is about to be submitted with
+// Records in `store` what later commands must know about `resumed`, which is about to be submitted with
 // `token`.
-absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
-                           Manifest* manifest);
+absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStore& store, Manifest* manifest);
 
 // Records that `job`, the submitted form of `resumed`, may recompute results in `results_directory`. Fails if
 // another job has replaced a kept result since plan_resume.

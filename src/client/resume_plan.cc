@@ -6,10 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/file_time.h"
 #include "client/definition_log.h"
 #include "client/unproven_checks.h"
-#include "job/local_files.h"
 #include "job/resumed_graph.h"
 #include "protocol/result_hash.h"
 
@@ -36,30 +34,31 @@ std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manife
   return entry->second.is_nondeterministic || entry->second.is_only_checked ? 0 : entry->second.digest;
 }
 
-ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
+ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultInventory& inventory,
                        const ResumeOptions& options, std::vector<bool> is_selected)
     : graph_(graph),
       manifest_(manifest),
       choices_(merge_choices(options.choices, manifest.choices)),
-      outside_changes_(graph, manifest, results_directory, choices_, options.held_job),
+      outside_changes_(graph, manifest, inventory.get_store().get_directory(), choices_, options.held_job),
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
       is_selected_(std::move(is_selected)),
       is_skipped_(graph.get_task_count()) {
   is_selected_.resize(graph.get_task_count(), true);
-  find_records(results_directory, options.inspects_all_results);
+  find_records(inventory, options.inspects_all_results);
   if (options.reruns_checks) std::ranges::replace(check_states_, State::kCurrent, State::kUnrecorded);
   compare_external_files();
-  verify_results(results_directory, options.reads_results);
+  if (options.verifies_results) verify_results(inventory, options.reads_all_results);
   select_skipped_tasks();
   if (compare_environments(options.environment)) select_skipped_tasks();
   collect_outside_changes();
   if (options.held_job) compare_held_job(*options.held_job);
-  find_supplied_tasks(results_directory, options);
+  find_supplied_tasks(inventory.get_store().get_directory(), options);
   const auto has_changed = [&](TaskIndex task) { return !is_skipped_[task] && is_new_or_changed(task); };
   if (std::ranges::any_of(graph.get_topological_order(), has_changed) ||
       std::ranges::count(results_, State::kOtherFingerprint, &Result::state) > 0)
-    definition_changes_ = list_definition_changes(graph, is_skipped_, manifest, results_directory);
+    definition_changes_ =
+        list_definition_changes(graph, is_skipped_, manifest, inventory.get_store().read_definitions());
 }
 
 void ResumePlan::select_skipped_tasks() {
@@ -72,7 +71,7 @@ void ResumePlan::select_skipped_tasks() {
   } while (mark_changed_ancestors());
 }
 
-void ResumePlan::find_records(const std::filesystem::path& results_directory, bool inspects_all_results) {
+void ResumePlan::find_records(const ResultInventory& inventory, bool inspects_all_results) {
   const std::vector<bool> is_unneeded = find_unneeded_tasks(graph_, is_selected_);
   for (const TaskIndex task : graph_.get_checks()) {
     if (is_unneeded[task]) continue;
@@ -85,7 +84,8 @@ void ResumePlan::find_records(const std::filesystem::path& results_directory, bo
     const auto entry = manifest_.results.find(name);
     const uint64_t fingerprint = graph_.get_fingerprint(graph_.get_producer(object));
     Result& result = results_[object];
-    if (!check_upload(results_directory / name).ok()) {
+    const ResultStamp* version = inventory.find_version(name);
+    if (version == nullptr) {
       result.state = State::kMissing;
     } else if (entry == manifest_.results.end()) {
       result.state = State::kUnrecorded;
@@ -94,8 +94,7 @@ void ResumePlan::find_records(const std::filesystem::path& results_directory, bo
     } else if (entry->second.fingerprint != fingerprint) {
       result.state = State::kOtherFingerprint;
     } else {
-      result.record = &entry->second;
-      result.state = State::kCurrent;
+      result = {&entry->second, version->modified_at_ns, State::kCurrent};
     }
   }
   for (const TaskIndex task : list_unproven_checks(graph_, manifest_)) {
@@ -188,25 +187,17 @@ void ResumePlan::find_supplied_tasks(const std::filesystem::path& results_direct
   }
 }
 
-void ResumePlan::verify_results(const std::filesystem::path& results_directory, bool reads_results) {
+void ResumePlan::verify_results(ResultInventory& inventory, bool reads_all) {
   std::vector<ObjectIndex> candidates;
   std::vector<std::string> paths;
   for (ObjectIndex object = 0; object < results_.size(); ++object) {
     if (results_[object].state != State::kCurrent) continue;
-    if (struct stat status;
-        !reads_results && ::stat((results_directory / graph_.get_object_name(object)).c_str(), &status) == 0) {
-      results_[object].modified_at_ns = get_modification_time(status);
-      continue;
-    }
     candidates.push_back(object);
-    paths.push_back(results_directory / graph_.get_object_name(object));
+    paths.push_back(graph_.get_object_name(object));
   }
-  const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(paths);
+  const std::vector<bool> is_intact = inventory.verify_results(paths, reads_all);
   for (size_t index = 0; index < candidates.size(); ++index) {
-    Result& result = results_[candidates[index]];
-    const bool is_intact = contents[index].ok() && *contents[index] == result.record->content;
-    result.state = is_intact ? State::kCurrent : State::kModified;
-    if (is_intact) result.modified_at_ns = contents[index]->modified_at_ns;
+    if (!is_intact[index]) results_[candidates[index]].state = State::kModified;
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "client/manifest.h"
 #include "client/outside_changes.h"
+#include "client/result_inventory.h"
 #include "job/job_graph.h"
 
 namespace handoff {
@@ -30,7 +31,8 @@ struct ResumeOptions {
   EnvironmentDigests environment;   // Of the present workers. If it is unknown, that of the latest results is assumed.
   VariableChoices choices;          // They override those of the manifest.
   bool explains_tasks = false;
-  bool reads_results = true;          // Otherwise every result is assumed to have its recorded bytes.
+  bool verifies_results = true;       // Otherwise every result is assumed to have its recorded bytes.
+  bool reads_all_results = false;     // Also those whose versions the manifest knows.
   bool inspects_all_results = false;  // Also those that no selected task descends from.
   bool reruns_checks = false;         // Even those that have succeeded.
 };
@@ -53,10 +55,11 @@ std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manife
 // So is everything that was made with another environment or from an earlier state of an external file.
 class ResumePlan {
  public:
-  // Reads every result. `graph`, `manifest` and `options` must outlive the plan. `is_selected` is empty or as in
-  // CompiledJob; the results of the other tasks are used where they are current, and never required.
-  ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
-             const ResumeOptions& options, std::vector<bool> is_selected = {});
+  // `inventory` has the results of `graph`, and gets any error. `graph`, `manifest` and `options` must outlive the
+  // plan. `is_selected` is empty or as in CompiledJob; the results of the other tasks are used where they are current,
+  // and never required.
+  ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultInventory& inventory, const ResumeOptions& options,
+             std::vector<bool> is_selected = {});
 
   // By task. False for [files] entries.
   const std::vector<bool>& get_skipped_tasks() const { return is_skipped_; }
@@ -118,7 +121,7 @@ class ResumePlan {
     State state = State::kNone;
   };
 
-  void find_records(const std::filesystem::path& results_directory, bool inspects_all_results);
+  void find_records(const ResultInventory& inventory, bool inspects_all_results);
   // Calls function(task, token, its state) for each result and check in `state`, with the token of the job that made
   // it.
   void for_each_record(State state, absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function);
@@ -129,7 +132,7 @@ class ResumePlan {
   void select_skipped_tasks();
   void compare_held_job(const HeldJob& held_job);
   void find_supplied_tasks(const std::filesystem::path& results_directory, const ResumeOptions& options);
-  void verify_results(const std::filesystem::path& results_directory, bool reads_results);
+  void verify_results(ResultInventory& inventory, bool reads_all);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
   std::optional<DigestRecord> find_digest(TaskIndex task) const;
   // Returns an output for which `task` must run. Requires that `is_skipped_` is final for its consumers.

@@ -8,18 +8,17 @@
 
 namespace handoff {
 
-absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& manifest,
-                                        const std::filesystem::path& results_directory, const ResumeOptions& options,
-                                        const std::vector<bool>& is_selected, const std::vector<bool>& is_skipped,
-                                        std::vector<uint64_t>* expected_digests) {
+absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& manifest, ResultInventory& inventory,
+                                        const ResumeOptions& options, const std::vector<bool>& is_selected,
+                                        const std::vector<bool>& is_skipped, std::vector<uint64_t>* expected_digests) {
   // A changed variable outdates a result only if the user has chosen that.
   VariableChoices choices = merge_choices(options.choices, manifest.choices);
   choices.try_emplace("*", VariableChoice::kIgnore);
   const ResumeOptions inspection{.environment = options.environment,
                                  .choices = std::move(choices),
-                                 .reads_results = false,
+                                 .verifies_results = false,
                                  .inspects_all_results = true};
-  const ResumePlan idle_plan(graph, manifest, results_directory, inspection, std::vector<bool>(graph.get_task_count()));
+  const ResumePlan idle_plan(graph, manifest, inventory, inspection, std::vector<bool>(graph.get_task_count()));
   const auto is_protected = [&](TaskIndex task) {
     return !is_selected[task] && std::ranges::any_of(graph.get_outputs(task),
                                                      [&](ObjectIndex object) { return idle_plan.is_intact(object); });

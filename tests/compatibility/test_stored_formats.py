@@ -255,6 +255,16 @@ def test_stored_graph_keeps_background_keys_and_output_patterns(holds_cluster):
     assert "out/1.fq" in holds_cluster.run("logs", 4, "split").stdout
 
 
+@pytest.mark.parametrize("is_resumed_first", [False, True])
+def test_stored_result_that_its_edited_step_names_is_replaced_and_kept(holds_cluster, is_resumed_first):
+    results = holds_cluster.directory / "results-finished"
+    if is_resumed_first:
+        resume_corrected_job(holds_cluster, results.name)
+    resume_corrected_job(holds_cluster, results.name, "--set", f'tasks.merge.command="echo {results}/merge/x > out/x"')
+    assert read_tree(results) == {"merge/x": f"{results}/merge/x\n"}
+    assert [path.read_text() for path in results.glob(".handoff/replaced/*/merge/x")] == ["aligned\n"]
+
+
 def test_stored_results_keep_choices_definitions_and_external_files(holds_cluster):
     def plan_resume(*options):
         return resume_corrected_job(holds_cluster, "results-finished", "--dry-run", *options).stdout

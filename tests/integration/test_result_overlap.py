@@ -70,19 +70,17 @@ def test_directory_that_appears_during_the_job_is_not_replaced(cluster, results)
     assert read_tree(results) == DIRECTORY_RESULTS
 
 
-@pytest.mark.parametrize("source", ["file", "link", "directory", "cell", "sheet", "job"])
+@pytest.mark.parametrize("source", ["file", "link", "directory", "sheet", "job"])
 @pytest.mark.parametrize("command", ["run", "collect"])
 def test_file_that_the_job_reads_is_never_overwritten(cluster, results, source, command):
     path = results / "t/x"
     path.parent.mkdir(parents=True)
     (cluster.directory / "link").symlink_to(path)
-    (cluster.directory / "cells.csv").write_text(f"sample,path\nS1,{path}\n")
     reader = RESULT_TASK % 'inputs = ["files/input"]'
     job_text = {
         "file": f'files.input = "{path}"' + reader,
         "link": 'files.input = "link"' + reader,
         "directory": f'files.input = "{path.parent}"' + reader,
-        "cell": 'tables = ["cells.csv"]\ntasks.u = { for = ["sample"], command = "true" }' + RESULT_TASK % "cpus = 1",
         "sheet": f'tables = ["{path}"]' + RESULT_TASK % "cpus = 1",
         "job": RESULT_TASK % "cpus = 1",
     }[source]

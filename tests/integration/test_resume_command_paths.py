@@ -67,12 +67,3 @@ def test_changed_file_with_delimiters_in_its_path_needs_a_choice(cluster, result
     resume(cluster, job, results, option, name)
     assert read_tree(results) == {"split/x": expected_text}
     check_nothing_remains(cluster, job, results)
-
-
-def test_file_of_the_user_that_the_command_reads_is_not_overwritten(cluster, results):
-    source = results / "split/x"
-    source.parent.mkdir(parents=True)
-    source.write_text("PASS\nLowQual\n")
-    job = cluster.write_job([make_task("split", f"grep PASS {source} > out/x")])
-    assert "which the job reads" in resume(cluster, job, results, exit_code=2)
-    assert source.read_text() == "PASS\nLowQual\n"

@@ -1,6 +1,5 @@
 """A path that a task only writes or mentions makes no resume ask, refuse or rerun."""
 
-import pytest
 from harness import make_wait_command, read_tree, wait_until
 from test_resume_lineage import check_nothing_remains, make_copy, make_task, resume
 
@@ -44,12 +43,3 @@ def test_result_does_not_outdate_an_indirect_ancestor(cluster, results):
     resume(cluster, job, results)
     check_nothing_remains(cluster, job, results)
     assert read_tree(results)["call/x"] == "1\n"
-
-
-@pytest.mark.parametrize("is_descendant", [True, False])
-def test_unrecorded_path_of_a_result_allows_an_edit_only_in_a_descendant(cluster, results, is_descendant):
-    resume(cluster, cluster.write_job([make_task("align", "echo first > out/x")]), results)
-    report = make_task("report", f"echo track {results}/align/x > out/x", ["align/x"] if is_descendant else [])
-    job = cluster.write_job([make_task("align", "echo second > out/x"), report])
-    resume(cluster, job, results, exit_code=0 if is_descendant else 2)
-    assert read_tree(results)["align/x"] == ("second\n" if is_descendant else "first\n")

@@ -41,17 +41,6 @@ def test_cell_may_name_a_result_before_its_delivery(cluster, results):
     assert read_tree(results) == {"align/S1/bam": "2\n", "align/S2/bam": "2\n"}
 
 
-@pytest.mark.parametrize("is_modified", [False, True])
-def test_result_that_a_cell_names_as_an_input_is_not_overwritten(cluster, results, is_modified):
-    path = results / "align/S1/bam"
-    resume(cluster, write_job(cluster, path if is_modified else "/not/a/path"), results)
-    if is_modified:
-        path.write_text("the only copy")
-    expected_tree = read_tree(results)
-    assert "which the job reads" in resume(cluster, write_job(cluster, path), results, exit_code=2)
-    assert read_tree(results) == expected_tree
-
-
 def write_commands(cluster, cell, trim_command, keys=""):
     (cluster.directory / "samples.csv").write_text(f"sample,reads\nS1,{cell}\n")
     steps = {"trim": trim_command, "qc": "echo > out/x"}
@@ -62,47 +51,6 @@ def write_commands(cluster, cell, trim_command, keys=""):
             for name, command in steps.items()
         )
     )
-
-
-@pytest.mark.parametrize("case", ["new-cell", "modified", "destination"])
-def test_directory_result_is_replaced_only_if_it_is_no_input(cluster, results, case):
-    path = results / "trim/S1/x"
-    command = "mkdir out/x; echo $HANDOFF_JOB_ID > out/x/reads"
-    resume(cluster, write_commands(cluster, "none" if case == "new-cell" else path, command), results)
-    if case == "modified":
-        (path / "reads").write_text("the only copy")
-    expected_tree = read_tree(results)
-    job = write_commands(cluster, path, f": edited; {command}")
-    if case == "destination":
-        resume(cluster, job, results)
-        assert (path / "reads").read_text() == "2\n"
-        check_nothing_remains(cluster, job, results)
-    else:
-        assert "which the job reads" in resume(cluster, job, results, exit_code=2)
-        assert read_tree(results) == expected_tree
-
-
-def test_unrecorded_file_in_a_named_directory_is_not_overwritten(cluster, results):
-    path = results / "trim/S1/x"
-    path.parent.mkdir(parents=True)
-    path.write_text("the only copy")
-    job = write_commands(cluster, path.parent, "echo $HANDOFF_JOB_ID > out/x")
-    assert "which the job reads" in resume(cluster, job, results, exit_code=2)
-    assert path.read_text() == "the only copy"
-    path.unlink()
-    resume(cluster, job, results)
-    resume(cluster, write_commands(cluster, path.parent, "echo edited > out/x"), results)
-    assert path.read_text() == "edited\n"
-
-
-@pytest.mark.parametrize("is_cell_new", [False, True])
-def test_selection_of_another_array_does_not_expose_a_named_result(cluster, results, is_cell_new):
-    path = results / "trim/S1/x"
-    resume(cluster, write_commands(cluster, "none" if is_cell_new else path, "echo first > out/x"), results)
-    job = write_commands(cluster, path, "echo second > out/x")
-    for arguments in (["--only", "qc"], []):
-        resume(cluster, job, results, *arguments, exit_code=2 if is_cell_new else 0)
-    assert path.read_text() == ("first\n" if is_cell_new else "second\n")
 
 
 @pytest.mark.parametrize("case", ["collect", "held", "link", "directory-link"])

@@ -36,7 +36,7 @@ def test_report_waits_for_the_sample_that_a_kept_result_has(cluster, results, tm
     assert read_tree(results) == expected_tree
 
 
-def test_report_omits_a_sample_that_no_kept_result_has(cluster, results, tmp_path):
+def test_report_waits_for_a_sample_that_no_kept_result_has(cluster, results, tmp_path):
     tasks = [*make_samples(tmp_path, "abc"), make_gather("counts", "ab")]
     resume(cluster, cluster.write_job(tasks), results)
     (tmp_path / "c").unlink()
@@ -45,11 +45,11 @@ def test_report_omits_a_sample_that_no_kept_result_has(cluster, results, tmp_pat
         make_task("report", "paste in/counts/x in/depths/x > out/x", ["counts/x", "depths/x"]),
     ]
     resume(cluster, cluster.write_job(tasks), results, exit_code=1)
-    assert read_tree(results)["report/x"] == "a\ta\nb\tb\n"
+    assert read_tree(results) == {"counts/x": "a\nb\n"}
 
 
 @pytest.mark.parametrize("kept_samples", ["a", "ab"])
-def test_shared_index_leaves_the_inputs_of_another_batch_optional(cluster, results, kept_samples):
+def test_reader_of_a_complete_batch_requires_the_inputs_of_another_batch(cluster, results, kept_samples):
     def make_batch(name, samples):
         commands = {sample: f"[ {sample} != d ] && echo {sample} > out/x" for sample in samples}
         tasks = [make_task(sample, command, ["index/x"], is_result=False) for sample, command in commands.items()]
@@ -59,7 +59,7 @@ def test_shared_index_leaves_the_inputs_of_another_batch_optional(cluster, resul
     resume(cluster, cluster.write_job(tasks), results)
     tasks += [*make_batch("second", "cd"), make_task("report", "cat in/*/x > out/x", ["first/x", "second/x"])]
     resume(cluster, cluster.write_job(tasks), results, exit_code=1)
-    assert read_tree(results)["report/x"].split() == [*kept_samples, "c"]
+    assert list(read_tree(results)) == ["first/x"]
 
 
 def test_report_waits_for_a_sample_whose_earlier_step_fails(cluster, results, tmp_path):
@@ -75,3 +75,45 @@ def test_report_waits_for_a_sample_whose_earlier_step_fails(cluster, results, tm
     ]
     resume(cluster, cluster.write_job(tasks), results, exit_code=1)
     assert read_tree(results) == {"counts/x": "a\nb\n"}
+
+
+@pytest.mark.parametrize(
+    ("required_sources", "optional_sources"),
+    [(["1b"], ["1a"]), ([], ["1a", "1b", "2a", "2b"])],
+    ids=["one-optional-input", "two-steps-per-sample"],
+)
+def test_report_waits_whatever_the_kept_result_gathers(cluster, results, tmp_path, required_sources, optional_sources):
+    tasks = make_samples(tmp_path, "ab")
+    tasks += [make_copy(step + name, f"{name}/x", is_result=False) for step in "123" for name in "ab"]
+    tasks += [
+        make_gather("counts", optional_sources, inputs=[f"{source}/x" for source in required_sources]),
+        make_gather("depths", ["3a", "3b"]),
+        make_task("report", "paste in/counts/x in/depths/x > out/x", ["counts/x", "depths/x"]),
+    ]
+    job = cluster.write_job(tasks)
+    resume(cluster, job, results)
+    for path in (tmp_path / "a", results / "depths/x", results / "report/x"):
+        path.unlink()
+    resume(cluster, job, results, exit_code=1)
+    assert list(read_tree(results)) == ["counts/x"]
+
+
+@pytest.mark.parametrize("is_indirect", [False, True])
+def test_task_that_fails_to_reproduce_is_no_absent_input(cluster, results, is_indirect):
+    def write_cohort(samples):
+        tasks = []
+        for name in samples:
+            command = f"echo $HANDOFF_JOB_ID > out/cram; echo {name} > out/x"
+            tasks.append(make_task(name, command, is_result=False, outputs=["cram", "x"]))
+            tasks += [make_copy(f"qc-{name}", f"{name}/cram"), make_copy(f"call-{name}", f"{name}/x", is_result=False)]
+        sources = [f"call-{name}" for name in samples] if is_indirect else samples
+        return cluster.write_job([*tasks, make_gather("joint", sources)])
+
+    resume(cluster, write_cohort("abc"), results)
+    assert "its outputs differ" in resume(cluster, write_cohort("abcd"), results, exit_code=1)
+    assert read_tree(results)["joint/x"].split() == list("abc")
+    # The new sample has a current result by now, and is not yet known to vary.
+    assert "task d failed" in resume(cluster, write_cohort("abcd"), results, exit_code=1)
+    assert read_tree(results)["joint/x"].split() == list("abc")
+    resume(cluster, write_cohort("abcd"), results)
+    assert read_tree(results)["joint/x"].split() == list("abcd")

@@ -103,6 +103,22 @@ void add_result_hashes(const Job& job, pb::JobTotals* totals) {
   }
 }
 
+// Fails the pending descendants of `task`, which has failed, even where their inputs from it are optional.
+void fail_pending_descendants(State& state, Job& job, TaskIndex task) {
+  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
+    const TaskIndex producer = stack.back();
+    stack.pop_back();
+    if (!job.get_row(producer).has_omitted_outputs()) continue;
+    for (const ObjectIndex output : job.get_outputs(producer)) {
+      for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+        if (job.get_row(consumer).state != TaskState::kPending) continue;
+        fail_task(state, job, consumer, job.get_row(consumer), "");
+        stack.push_back(consumer);
+      }
+    }
+  }
+}
+
 bool has_renewable_results(const pb::JobTotals& totals) {
   return !totals.equivalent_result_hashes().empty() ||
          std::ranges::any_of(totals.result_hashes(), [](uint64_t hash) { return (hash & kRerunResultBit) != 0; });
@@ -140,6 +156,8 @@ void fail_unreproduced_task(State& state, Job& job, TaskIndex task) {
   fail_task(state, job, task, job.journaled.tasks[task],
             "its outputs differ from those that the results kept by --resume were made from. Run with --resume again "
             "to recompute those results, or set rerun=equivalent if the difference does not matter");
+  // The command has succeeded, so a result without these outputs would lack data that the next resume provides.
+  fail_pending_descendants(state, job, task);
 }
 
 void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply) {

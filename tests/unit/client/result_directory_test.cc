@@ -36,7 +36,8 @@ class ResultDirectoryTest : public testing::Test {
 
   static absl::Status install_file(ResultDirectory& results, const std::string& path, std::string_view bytes,
                                    const ResultRecord& record, uint64_t digest_change_count = 0) {
-    const StagedResult result{results.get_staging_directory() / "0", path, record, digest_change_count};
+    const StagedResult result{get_value(results.prepare_staging_directory(path)) / "0", path, record,
+                              digest_change_count};
     EXPECT_OK(write_file(result.staged_path, bytes));
     return results.install_results({&result, 1});
   }
@@ -139,7 +140,7 @@ TEST_F(ResultDirectoryTest, KeepsStagingDirectoryOfLiveCollector) {
   const auto first = get_value(ResultDirectory::open(open_claim(kJob), kJob));
   EXPECT_TRUE(absl::IsAlreadyExists(ResultDirectory::open(open_claim(kJob), kJob).status()));
   EXPECT_OK(ResultDirectory::open(open_claim(kOtherJob), kOtherJob).status());
-  EXPECT_TRUE(fs::exists(first->get_staging_directory()));
+  EXPECT_TRUE(fs::exists(ResultDirectory::get_staging_path(directory_.get_path(), kJob.token)));
 }
 
 TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
@@ -148,6 +149,7 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
          {"name":"c","command":"true","inputs":["p/*"],"outputs":["x"],"results":["x"]})"));
   const uint64_t fingerprint = job.graph->get_fingerprint(0);
   ASSERT_OK(deliver_file("p/a", "a", make_record("a", kJob, fingerprint, 1)));
+  ASSERT_OK(deliver_file("p/b", "b", make_record("b", kJob, fingerprint, 1)));
   struct TestCase {
     std::string_view name;
     ResultRecord second_record;
@@ -161,10 +163,12 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
       {"other job", make_record("b", kOtherJob, fingerprint, 1), 0},
   };
   for (const auto& [name, record, expected_skipped_count] : test_cases) {
-    ASSERT_OK(open_claim(record.job).allow_overwrite());
-    ASSERT_OK(deliver_file("p/b", "b", record));
+    // As after a crash between the record and the rename.
+    ASSERT_OK(
+        append_to_manifest(directory_.get_path(), format_job_line(record.job) + format_result_line("p/b", record)));
     Manifest manifest;
-    const ResumedJob resumed = get_value(plan_resume(job, directory_.get_path(), &manifest));
+    DirectoryStore store(directory_.get_path());
+    const ResumedJob resumed = get_value(plan_resume(job, store, &manifest));
     EXPECT_EQ(resumed.skipped_task_count, expected_skipped_count) << name;
     EXPECT_EQ(resumed.job.upload_paths.size(), 2 * expected_skipped_count) << name;
   }
@@ -184,7 +188,8 @@ class SplitResumeTest : public ResultDirectoryTest {
 
   ResumedJob plan_job() const {
     Manifest manifest;
-    return get_value(plan_resume(job_, directory_.get_path(), &manifest));
+    DirectoryStore store(directory_.get_path());
+    return get_value(plan_resume(job_, store, &manifest));
   }
 
   const CompiledJob job_ = get_value(compile_json_lines(
