@@ -31,6 +31,7 @@ describes the present.
 | [checked-deletes](checked-deletes.md) | Asserting promise 3 at every delete, and protecting irreplaceable data on full disks |
 | [journal-design](journal-design.md) | What the scheduler's journal syncs, and how it recognizes damage |
 | [consensus](consensus.md) | The replicated journal, and the choice of etcd |
+| [journal-histories](journal-histories.md) | Continuing only a journal that provably contains the others |
 | [group-liveness](group-liveness.md) | Answering whenever two members are healthy; the memory of etcd; the latency of a group |
 | [graph-format](graph-format.md) | The stored form of a job's graph |
 | [location-tracking](location-tracking.md) | Knowing each object's holders through restarts |

@@ -1,5 +1,7 @@
 # The directory of a member that a recovery had abandoned won a restart of all three
 
+[One rule](journal-histories.md) has since replaced these fixes, and closed the cases that are listed as open.
+
 **Found by:** A model that read the fix for [reused generation numbers](bug-reused-generation-number.md). The test then showed it:
 after two more restarts, the abandoned history had the higher number, and replaced the journals of the other two members. After the
 first fix a tester, which is a model, still saw it in 3 of 24 sequences in which the abandoned history had had a single scheduler.

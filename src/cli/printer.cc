@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <rapidjson/stringbuffer.h>
@@ -164,13 +163,6 @@ std::string format_fields(const Message& message, const std::vector<Column>& col
                         format_cell(message, column.field, column.hides_zero));
   }
   return text;
-}
-
-std::string quote_for_shell(const std::string& text) {
-  const bool is_plain = std::ranges::all_of(text, [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("/._-").find(character) != std::string_view::npos;
-  });
-  return is_plain && !text.empty() ? text : fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
 }
 
 void print_output(std::string_view text) {

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/shell_quote.h"
+
 namespace handoff {
 
 using MessageList = std::vector<const google::protobuf::Message*>;
@@ -34,9 +36,6 @@ MessageList list_messages(const Range& messages) {
   for (const auto& message : messages) list.push_back(&message);
   return list;
 }
-
-// Returns `text` as one word of a shell command.
-std::string quote_for_shell(const std::string& text);
 
 // Writes to stdout and flushes. Exits if stdout is closed or full.
 void print_output(std::string_view text);

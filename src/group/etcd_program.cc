@@ -60,9 +60,8 @@ std::vector<std::string> make_common_etcd_arguments() {
       "--pre-vote",
       // The check would delay each admission by 5 s. A removal is always that of a participant that has stopped.
       "--strict-reconfig-check=false",
-      // These three bound the memory and the disk space of etcd's own log.
+      // These two bound the memory and the disk space of etcd's own log. etcd keeps five snapshot files of a few KiB.
       "--snapshot-count=500",
-      "--max-snapshots=1",
       "--max-wals=1",
       fmt::format("--max-request-bytes={}", 256 << 20),
       fmt::format("--quota-backend-bytes={}", uint64_t{8} << 30),

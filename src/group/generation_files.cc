@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include "base/file.h"
+#include "base/random.h"
+#include "group/journal_history.h"
 #include "journal/encoding.h"
 #include "journal/journal_directory.h"
 
@@ -16,7 +18,7 @@ constexpr FileMagic kGenerationMagic = {'H', 'O', 'F', 'F', 'G', 'E', 'N', 'R'};
 constexpr FileMagic kHistoryMagic = {'H', 'O', 'F', 'F', 'H', 'I', 'S', 'T'};
 constexpr std::string_view kHistoryFileName = "history";
 constexpr std::string_view kGenerationFileName = "generation";
-constexpr std::string_view kEndedGenerationFileName = "ended-generation";
+constexpr std::string_view kObsoleteFileName = "ended-generation";  // Of release 0.5.0. Nothing reads it.
 constexpr std::string_view kReservationFileName = "group-generation";
 
 absl::Status store_generation_number(const fs::path& path, uint64_t number) {
@@ -41,22 +43,9 @@ absl::StatusOr<pb::JournalVersion> read_history_file(const fs::path& path) {
   return make_corruption_error(path, sizeof(FileHeader), "the payload is not a JournalVersion");
 }
 
-// Returns the version of a journal whose generation is `number`. It is 0 for the journal of a single scheduler.
-absl::StatusOr<pb::JournalVersion> load_history(const fs::path& path, uint64_t number) {
-  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion version, read_history_file(path));
-  if (number == 0) {
-    pb::JournalVersion single;
-    single.mutable_ancestors()->Swap(version.mutable_ancestors());
-    if (version.generation() != 0) *single.add_ancestors() = version;
-    return single;
-  }
-  // After a crash in store_journal_generation, the history is one generation ahead of `number`.
-  if (version.generation() != number && !version.ancestors().empty()) {
-    version.set_generation_id(version.ancestors().rbegin()->generation_id());
-    version.mutable_ancestors()->RemoveLast();
-  }
-  version.set_generation(number);
-  return version;
+absl::Status write_history_file(const fs::path& journal_directory, pb::JournalVersion version) {
+  version.clear_position();
+  return write_checksummed_file(journal_directory / kHistoryFileName, kHistoryMagic, version.SerializeAsString());
 }
 
 absl::StatusOr<uint64_t> read_journal_position(const fs::path& journal_directory) {
@@ -80,28 +69,23 @@ absl::Status check_member_has_fetched_journal(const fs::path& state_directory) {
 }  // namespace
 
 bool is_generation_file_name(std::string_view name) {
-  return name == kGenerationFileName || name == kEndedGenerationFileName || name == kHistoryFileName;
+  return name == kGenerationFileName || name == kObsoleteFileName || name == kHistoryFileName;
 }
 
-bool is_same_generation(const pb::JournalVersion& version, const pb::JournalVersion& other) {
-  return version.generation() == other.generation() && version.generation_id() == other.generation_id();
-}
-
-absl::StatusOr<pb::JournalVersion> load_journal_generations(const fs::path& journal_directory) {
+absl::StatusOr<pb::JournalVersion> load_journal_version(const fs::path& journal_directory) {
   HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(journal_directory / kGenerationFileName));
-  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion version, load_history(journal_directory / kHistoryFileName, number));
-  if (number != 0) return version;
-  HANDOFF_ASSIGN_OR_RETURN(const uint64_t ended_number,
-                           load_generation_number(journal_directory / kEndedGenerationFileName));
-  version.set_ended_generation(ended_number);
+  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion version, read_history_file(journal_directory / kHistoryFileName));
+  // A single scheduler of release 0.5.0 stored the position at which it left the generation, and no id of its own.
+  if (version.position() != 0) version = start_epoch(version, 0);
+  version.clear_position();
+  version.set_generation(number);
   return version;
 }
 
-absl::Status store_journal_generation(const fs::path& journal_directory, const pb::JournalVersion& version) {
-  HANDOFF_RETURN_IF_ERROR(
-      write_checksummed_file(journal_directory / kHistoryFileName, kHistoryMagic, version.SerializeAsString()));
-  HANDOFF_RETURN_IF_ERROR(store_generation_number(journal_directory / kGenerationFileName, version.generation()));
-  return remove_recursively(journal_directory / kEndedGenerationFileName);
+// After a crash between the two files, the history has an epoch without records, which proves nothing wrong.
+absl::Status store_journal_version(const fs::path& journal_directory, const pb::JournalVersion& version) {
+  HANDOFF_RETURN_IF_ERROR(write_history_file(journal_directory, version));
+  return store_generation_number(journal_directory / kGenerationFileName, version.generation());
 }
 
 absl::StatusOr<uint64_t> load_reserved_generation(const fs::path& state_directory) {
@@ -125,19 +109,11 @@ absl::Status check_journal_has_no_group(const fs::path& state_directory) {
       state_directory.string(), number, position, kGenerationFileName));
 }
 
-absl::Status record_end_of_group(const fs::path& state_directory, uint64_t position) {
-  const fs::path history_path = state_directory / "journal" / kHistoryFileName;
-  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion history, read_history_file(history_path));
-  HANDOFF_ASSIGN_OR_RETURN(const uint64_t reserved_number, load_reserved_generation(state_directory));
-  // A journal that was kept at its replacement has a history and no reservation.
-  const uint64_t number = std::max(reserved_number, history.generation());
-  if (number == 0) return absl::OkStatus();
-  // A later start has a lower `position` only if the operator has given up damaged records.
-  if (history.generation() != 0 && (history.position() == 0 || position < history.position())) {
-    history.set_position(position);
-    HANDOFF_RETURN_IF_ERROR(write_checksummed_file(history_path, kHistoryMagic, history.SerializeAsString()));
-  }
-  return store_generation_number(state_directory / "journal" / kEndedGenerationFileName, number);
+absl::Status record_single_epoch(const fs::path& state_directory, uint64_t position) {
+  HANDOFF_ASSIGN_OR_RETURN(pb::JournalVersion version, load_journal_version(state_directory / "journal"));
+  version.set_position(position);
+  version.clear_abandoned_journals();
+  return write_history_file(state_directory / "journal", start_epoch(std::move(version), generate_random_id()));
 }
 
 }  // namespace handoff

@@ -3,161 +3,121 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 
-#include "group/generation_files.h"
+#include "base/checksum.h"
+#include "group/journal_history.h"
 
 namespace handoff {
 namespace {
 
-uint64_t get_last_generation(const pb::JournalVersion& version) {
-  return std::max(version.generation(), version.ended_generation());
+// A confirmation must still hold after a power cut that precedes the other members' fetch of the confirmed journal.
+bool has_abandoned_journal(const pb::JournalVersion& version, const pb::JournalVersion& other) {
+  return std::ranges::any_of(version.abandoned_journals(), [&](const pb::JournalEpoch& epoch) {
+    return epoch.id() == other.epoch_id() && epoch.end_position() == other.position();
+  });
 }
 
-// Orders journals. All empty ones are equal.
-std::tuple<uint64_t, bool, uint64_t> get_sort_key(const pb::JournalVersion& version) {
-  if (version.position() == 0) return {};
-  return {get_last_generation(version), version.ended_generation() != 0, version.position()};
-}
-
-// A journal without any generation is that of a single scheduler that has not recorded whether a group preceded it.
-bool is_newer(const pb::JournalVersion& version, const pb::JournalVersion& other) {
-  if (version.position() != 0 && other.position() != 0 && version.is_outdated() != other.is_outdated()) {
-    return other.is_outdated();
-  }
-  if (get_last_generation(version) == 0 || get_last_generation(other) == 0) {
-    return version.position() > other.position();
-  }
-  return get_sort_key(version) > get_sort_key(other);
-}
-
-// Whether `version` is known to be in the generation of `earlier`, or to descend from it.
-bool continues_generation(const pb::JournalVersion& version, const pb::JournalVersion& earlier) {
-  return is_same_generation(version, earlier) ||
-         std::ranges::any_of(version.ancestors(), std::bind_front(is_same_generation, std::cref(earlier)));
-}
-
-// Whether `version` is known to belong to another history than the generation of `other`.
-bool bypasses_generation(const pb::JournalVersion& version, const pb::JournalVersion& other) {
-  if (version.generation() == 0 || other.generation() == 0 || continues_generation(version, other)) return false;
-  if (version.generation() == other.generation()) return version.generation_id() != 0;
-  // A generation without records is no base, and one without an id has no entry among the ancestors.
-  if (other.position() == 0 || other.generation_id() == 0) return false;
-  if (version.ancestors().empty()) return true;
-  const auto has_ended_it = [&](const pb::JournalVersion& ancestor) {
-    return ancestor.ended_generation() >= other.generation();
+// A group acknowledges a record once any two members have it, so the two lost directories may have had more records. No
+// journal gets a generation's number before a second member has reserved it, so a power cut never causes this state.
+bool has_single_survivor(const MemberStatuses& statuses) {
+  const auto is_new = [](const pb::MemberStatus& status) {
+    return status.journal().position() == 0 && get_reserved_number(status) == 0;
   };
-  return std::ranges::none_of(version.ancestors(), has_ended_it) &&
-         (version.ancestors_size() < kMaxAncestorCount || version.ancestors(0).generation() <= other.generation());
-}
-
-// Every later generation continues one that two members have, unless a recovery has started from a single directory.
-// The numbers of two such histories do not show their order, so the history that two members have outranks the other.
-bool is_outvoted(const pb::JournalVersion& version, const pb::JournalVersion& second, const pb::JournalVersion& third) {
-  return (continues_generation(third, second) && bypasses_generation(version, second)) ||
-         (continues_generation(second, third) && bypasses_generation(version, third));
-}
-
-// Whether `newest` is known to have the records of `other`, or to come from a single scheduler that has ended its
-// generation. Journals without ids have only their order.
-bool supersedes_journal(const pb::JournalVersion& newest, const pb::JournalVersion& other) {
-  if (other.position() == 0) return true;
-  // A worker also marks the current journal if it has joined an old copy, so the mark alone does not let a copy win.
-  if (other.is_outdated() && std::max(get_last_generation(newest), get_last_generation(other)) != 0) return true;
-  // Nothing shows whether the shorter of two single schedulers' journals is a prefix of the longer one.
-  if (newest.generation() == 0 && other.generation() == 0 && newest.ended_generation() == other.ended_generation()) {
-    return newest.position() == other.position() && newest.content_digest() == other.content_digest();
-  }
-  if (get_last_generation(other) == 0) return true;
-  if (other.generation() == 0) {
-    return std::ranges::any_of(newest.ancestors(), [&](const pb::JournalVersion& ancestor) {
-      return std::pair(ancestor.ended_generation(), ancestor.position()) >=
-             std::pair(other.ended_generation(), other.position());
-    });
-  }
-  // The other members may have continued the generation while the single scheduler ran.
-  if (newest.ended_generation() == other.generation() && newest.position() < other.position()) return false;
-  if (other.generation_id() == 0 || is_same_generation(newest, other)) return true;
-  // If the position at which a single scheduler began is unknown, it ends the generation of its journal, and later ones
-  // that the member had joined but not fetched.
-  bool can_end_other = newest.ancestors_size() < kMaxAncestorCount;
-  for (const pb::JournalVersion& ancestor : newest.ancestors()) {
-    if (is_same_generation(ancestor, other) && ancestor.position() >= other.position()) return true;
-    if (can_end_other && ancestor.ended_generation() >= other.generation()) return true;
-    if (ancestor.generation() == 0) continue;
-    can_end_other =
-        ancestor.position() == 0 && (ancestor.generation() < other.generation() || is_same_generation(ancestor, other));
-  }
-  return can_end_other && newest.generation() == 0;
-}
-
-// Whether `single` has never been in a group, and has continued past the position at which the groups of `other` began.
-// Either one may be the abandoned history, however many members have it.
-bool has_diverged_before_group(const pb::JournalVersion& single, const pb::JournalVersion& other) {
-  if (get_last_generation(single) != 0 || !single.ancestors().empty() || single.is_outdated()) return false;
-  if (other.ancestors().empty() || other.is_outdated()) return false;
-  const uint64_t base_position = other.ancestors(0).position();  // 0: unknown, or the group began empty.
-  return base_position != 0 && single.position() > base_position;
-}
-
-// Whether a second member shows that the history of `newest` went on after the last generation of `other`.
-bool is_confirmed(const pb::JournalVersion& newest, const pb::MemberStatus& other, const pb::MemberStatus& third) {
-  const uint64_t other_number = get_last_generation(other.journal());
-  if (other_number >= get_last_generation(newest)) return false;
-  // A single scheduler's ended_generation may be one that its member had only joined, so it continues none of those.
-  if (newest.generation() == 0 && !newest.ancestors().empty() &&
-      other.journal().generation() >= newest.ancestors().rbegin()->generation())
-    return false;
-  // A member keeps the number that it reserved in an abandoned history when it fetches another history's journal.
-  const auto has_joined_newest = [&](const pb::MemberStatus& status) {
-    return get_reserved_number(status) >= get_last_generation(newest) && !bypasses_generation(newest, status.journal());
+  const auto has_group_records = [](const pb::MemberStatus& status) {
+    return status.journal().position() != 0 && status.journal().generation() != 0;
   };
-  return has_joined_newest(other) || has_joined_newest(third) ||
-         (third.journal().generation() > other_number && continues_generation(newest, third.journal()));
+  return std::ranges::count_if(statuses, is_new) == kGroupSize - 1 && std::ranges::any_of(statuses, has_group_records);
 }
 
-std::string describe_journal(size_t index, const pb::JournalVersion& version) {
-  return fmt::format("member {} ({}generation={}, journal_position={})", index + 1,
-                     version.ended_generation() != 0 ? "ended_" : "", get_last_generation(version), version.position());
+std::optional<size_t> find_proven_index(const MemberStatuses& statuses) {
+  if (has_single_survivor(statuses)) return std::nullopt;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::JournalVersion& candidate = statuses[index].journal();
+    const auto is_replaceable = [&](const pb::MemberStatus& other) {
+      return contains_journal(candidate, other.journal()) || has_abandoned_journal(candidate, other.journal());
+    };
+    if (std::ranges::all_of(statuses, is_replaceable)) return index;
+  }
+  return std::nullopt;
+}
+
+// A journal is no choice if another one has all its records and more.
+bool is_choice(const MemberStatuses& statuses, size_t index) {
+  const pb::JournalVersion& journal = statuses[index].journal();
+  return std::ranges::none_of(statuses, [&](const pb::MemberStatus& other) {
+    return other.journal().position() > journal.position() && contains_journal(other.journal(), journal);
+  });
+}
+
+// Returns nullopt if no member has a valid code, or if two codes name different journals.
+std::optional<size_t> find_confirmed_index(const MemberStatuses& statuses) {
+  std::optional<size_t> confirmed_index;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const std::string code = compute_journal_code(statuses, index);
+    if (std::ranges::count(statuses, code, &pb::MemberStatus::confirmation_code) == 0) continue;
+    if (confirmed_index && !contains_journal(statuses[*confirmed_index].journal(), statuses[index].journal())) {
+      return std::nullopt;
+    }
+    confirmed_index = confirmed_index.value_or(index);
+  }
+  return confirmed_index;
 }
 
 }  // namespace
 
 // A state directory of 0.3.0 has only the journal's number.
 uint64_t get_reserved_number(const pb::MemberStatus& status) {
-  return std::max(status.reserved_generation(), get_last_generation(status.journal()));
+  return std::max(status.reserved_generation(), status.journal().generation());
 }
 
-absl::StatusOr<pb::JournalVersion> choose_base(const std::array<pb::MemberStatus, kGroupSize>& statuses) {
-  const auto get_journal = [&](size_t index) -> const pb::JournalVersion& {
-    return statuses[index % kGroupSize].journal();
-  };
-  const auto is_candidate = [&](size_t index) {
-    return !is_outvoted(get_journal(index), get_journal(index + 1), get_journal(index + 2));
-  };
-  pb::JournalVersion base;
-  size_t base_index = 0;
-  for (size_t index = 0; index < kGroupSize; ++index) {
-    if (!is_candidate(index) || !is_newer(get_journal(index), base)) continue;
-    base = get_journal(index);
-    base_index = index;
-  }
-  for (size_t offset = 1; offset < kGroupSize; ++offset) {
-    const size_t index = (base_index + offset) % kGroupSize;
-    const size_t third_index = (index + offset) % kGroupSize;
-    if (!is_candidate(index)) continue;
-    const pb::JournalVersion& other = get_journal(index);
-    if (!has_diverged_before_group(base, other) && !has_diverged_before_group(other, base) &&
-        (supersedes_journal(base, other) || is_confirmed(base, statuses[index], statuses[third_index])))
+std::optional<pb::JournalVersion> choose_base(const MemberStatuses& statuses) {
+  std::optional<size_t> index = find_proven_index(statuses);
+  if (!index) index = find_confirmed_index(statuses);
+  if (!index) return std::nullopt;
+  pb::JournalVersion base = statuses[*index].journal();
+  base.clear_abandoned_journals();
+  for (const pb::MemberStatus& status : statuses) {
+    if (contains_journal(base, status.journal())) {
+      merge_epochs(status.journal(), base);
       continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "the journals of {} and {} may have different histories, and {} does not show which is current. The group "
-        "waits and changes no journal. Keep the newest --state-directory of the history that is to continue, and "
-        "restart the other two with empty ones; see docs/failover.md",
-        describe_journal(base_index, base), describe_journal(index, other),
-        describe_journal(third_index, get_journal(third_index))));
+    }
+    pb::JournalEpoch& abandoned = *base.add_abandoned_journals();
+    abandoned.set_id(status.journal().epoch_id());
+    abandoned.set_end_position(status.journal().position());
   }
   return base;
+}
+
+std::string compute_journal_code(const MemberStatuses& statuses, size_t index) {
+  const auto identify_journal = [](const pb::MemberStatus& status) {
+    return fmt::format("{} {};", status.journal().epoch_id(), status.journal().position());
+  };
+  std::string text = identify_journal(statuses[index]);
+  for (const pb::MemberStatus& status : statuses) text += identify_journal(status);
+  return fmt::format("{:08x}", static_cast<uint32_t>(hash_bytes(text).low));
+}
+
+std::string describe_journal_choices(const MemberStatuses& statuses, std::string_view command) {
+  std::string text = has_single_survivor(statuses)
+                         ? "two members have new state directories, and the third journal lacks any records that only "
+                           "the two lost directories had"
+                         : "no member's journal provably contains the other two";
+  text +=
+      ". The group waits for --confirm-journal and changes no journal; see docs/failover.md. To continue a journal, "
+      "restart this member with the command below it";
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::JournalVersion& journal = statuses[index].journal();
+    text += fmt::format("\n  member {} has generation={} and journal_position={}", index + 1, journal.generation(),
+                        journal.position());
+    for (size_t other = 0; other < kGroupSize && journal.position() != 0; ++other) {
+      if (other == index || statuses[other].journal().position() == 0) continue;
+      text += fmt::format(", and {} records in common with member {}",
+                          count_shared_records(journal, statuses[other].journal()), other + 1);
+    }
+    if (!is_choice(statuses, index)) continue;
+    text += fmt::format("\n    {} --confirm-journal {}", command, compute_journal_code(statuses, index));
+  }
+  return text;
 }
 
 }  // namespace handoff

@@ -3,14 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/checksum.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "group/generation_files.h"
+#include "group/journal_history.h"
 #include "journal/journal_directory.h"
-#include "protocol/confirmation_code.h"
 #include "protocol/journal_batch.h"
 
 namespace handoff {
@@ -50,26 +51,30 @@ uint64_t find_cluster_id(std::string_view batch) {
   return 0;
 }
 
-// Updates `version` with the ClusterRecords of a serialized JournalBatch.
-void read_outdated_mark(std::string_view batch, std::string_view confirmation_code, pb::JournalVersion& version) {
-  pb::JournalRecord record;
-  while (const std::optional<std::string_view> bytes = take_encoded_record(batch)) {
-    if (!record.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) break;
-    if (!record.has_cluster()) continue;
-    version.set_is_outdated(!record.cluster().outdated_error().empty() &&
-                            compute_confirmation_code(record.cluster()) != confirmation_code);
+// Identifies the records of a journal without a last epoch by their contents, so that the journals of a group of an
+// earlier release are comparable if they have the same snapshot and one lags by fewer than kMaxDigestCount records.
+class RecordDigests {
+ public:
+  // Takes the snapshot and then each record.
+  void add_batch(std::string_view batch) {
+    hasher_.add_bytes(fmt::format("{} ", batch.size()));
+    hasher_.add_bytes(batch);
+    digests_.push_back(hasher_.get_checksum().low);
+    if (digests_.size() > kMaxDigestCount) digests_.pop_front();
   }
-}
 
-pb::JournalVersion make_generation_version(const JoinGeneration& command) {
-  pb::JournalVersion version;
-  version.set_generation(command.number);
-  version.set_generation_id(command.id);
-  auto& ancestors = *version.mutable_ancestors() = command.base.ancestors();
-  (*ancestors.Add() = command.base).clear_ancestors();
-  while (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
-  return version;
-}
+  void identify_journal(pb::JournalVersion& version) const {
+    if (digests_.empty()) return;
+    version.set_epoch_id(digests_.back());
+    version.mutable_record_digests()->Add(digests_.begin(), digests_.end());
+  }
+
+ private:
+  static constexpr size_t kMaxDigestCount = 4096;  // They take 32 KiB of each status while the member waits.
+
+  Hasher hasher_;
+  std::deque<uint64_t> digests_;
+};
 
 }  // namespace
 
@@ -80,23 +85,21 @@ JournalCopy::JournalCopy(const fs::path& state_directory)
       previous_directory_(state_directory / "journal-previous"),
       graphs_(state_directory / "graphs") {}
 
-absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& state_directory,
-                                                               std::string_view confirmation_code) {
+absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& state_directory) {
   std::unique_ptr<JournalCopy> copy(new JournalCopy(state_directory));
   if (std::error_code error; fs::exists(copy->previous_directory_, error) && !fs::exists(copy->directory_, error)) {
     HANDOFF_RETURN_IF_ERROR(rename_durably(copy->previous_directory_, copy->directory_));
   }
   HANDOFF_RETURN_IF_ERROR(check_journal_is_renamable(copy->directory_));
   CopyState& state = copy->state_;
-  Hasher hasher;
-  const auto read_batch = [&state, &hasher, confirmation_code](std::string_view batch, auto...) {
-    if (state.version.generation() == 0) hasher.add_bytes(batch);
+  RecordDigests digests;
+  const auto read_batch = [&state, &digests](std::string_view batch, auto...) {
+    if (state.version.epoch_id() == 0) digests.add_batch(batch);
     if (state.cluster_id == 0) state.cluster_id = find_cluster_id(batch);
-    if (state.version.generation() == 0) read_outdated_mark(batch, confirmation_code, state.version);
     return absl::OkStatus();
   };
   HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(copy->directory_, copy->graphs_));
-  HANDOFF_ASSIGN_OR_RETURN(state.version, load_journal_generations(copy->directory_));
+  HANDOFF_ASSIGN_OR_RETURN(state.version, load_journal_version(copy->directory_));
   HANDOFF_ASSIGN_OR_RETURN(state.reserved_generation, load_reserved_generation(state_directory));
   RecoveryHandlers handlers{read_batch, read_batch};
   if (state.version.generation() != 0) {  // No other member has the records of a single scheduler's journal.
@@ -113,11 +116,7 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   if (state.version.position() == 0 && state.reserved_generation == 0) {
     HANDOFF_RETURN_IF_ERROR(store_reserved_generation(state_directory, 0));
   }
-  // Single schedulers may have continued two copies of one journal differently.
-  if (state.version.generation() == 0 && state.version.position() != 0) {
-    state.version.set_generation_id(generate_random_id());
-    state.version.set_content_digest(hasher.get_checksum().low);
-  }
+  digests.identify_journal(state.version);
   return copy;
 }
 
@@ -136,7 +135,8 @@ absl::Status JournalCopy::apply_commands(std::vector<CopyCommand> commands, std:
 absl::Status JournalCopy::apply_command(const JoinGeneration& command) {
   if (command.is_base) HANDOFF_RETURN_IF_ERROR(add_context(completeness_, "no member has a newer journal"));
   HANDOFF_RETURN_IF_ERROR(apply_command(SkipEntries{}));
-  generation_version_ = make_generation_version(command);
+  generation_version_ = start_epoch(command.base, command.id);
+  generation_version_.set_generation(command.number);
   is_current_ = command.is_base;
   state_.revision = kEmptyLogRevision;
   if (command.number <= state_.reserved_generation) return absl::OkStatus();
@@ -153,8 +153,8 @@ absl::Status JournalCopy::apply_command(SkipEntries /*command*/) {
 absl::Status JournalCopy::apply_command(ApplyEntry& command) {
   if (command.entry.starts_term()) HANDOFF_RETURN_IF_ERROR(abandon_checkpoint());
   // An entry proves that two members have reserved the generation's number.
-  if (is_current_ && state_.version.generation() != generation_version_.generation()) {
-    HANDOFF_RETURN_IF_ERROR(store_journal_generation(directory_, generation_version_));
+  if (is_current_ && state_.version.epoch_id() != generation_version_.epoch_id()) {
+    HANDOFF_RETURN_IF_ERROR(store_journal_version(directory_, generation_version_));
     state_.version = generation_version_;
   }
   for (pb::LogOperation& operation : *command.entry.mutable_operations()) {
@@ -270,7 +270,7 @@ absl::Status JournalCopy::add_chunk(const pb::LogOperation::Chunk& chunk) {
 absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   HANDOFF_RETURN_IF_ERROR(sync_records());
   HANDOFF_RETURN_IF_ERROR(store_snapshot(replacement_directory_, checkpoint_position_.value_or(0), snapshot));
-  HANDOFF_RETURN_IF_ERROR(store_journal_generation(replacement_directory_, generation_version_));
+  HANDOFF_RETURN_IF_ERROR(store_journal_version(replacement_directory_, generation_version_));
   if (!is_prefix_of_replacement()) HANDOFF_RETURN_IF_ERROR(keep_replaced_journal());
   // NFS and older ZFS lack RENAME_EXCHANGE. After a crash between these two, `open` restores the previous journal.
   HANDOFF_RETURN_IF_ERROR(rename_durably(directory_, previous_directory_));
@@ -286,14 +286,12 @@ absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   return remove_previous_journal();
 }
 
-// The base may be a single survivor's journal, which lacks acknowledged records of its own and of earlier generations.
 bool JournalCopy::is_prefix_of_replacement() const {
-  const uint64_t position = segment_->get_next_position() - 1;
-  if (position == 0) return true;
-  if (is_same_generation(state_.version, generation_version_)) return position <= checkpoint_position_.value_or(0);
-  return std::ranges::any_of(generation_version_.ancestors(), [&](const pb::JournalVersion& ancestor) {
-    return is_same_generation(state_.version, ancestor) && position <= ancestor.position();
-  });
+  pb::JournalVersion version = state_.version;
+  version.set_position(segment_->get_next_position() - 1);
+  pb::JournalVersion replacement = generation_version_;
+  replacement.set_position(checkpoint_position_.value_or(0));
+  return contains_journal(replacement, version);
 }
 
 // Makes a state directory of hard links or copies. Graphs and snapshots are only ever replaced by a rename.

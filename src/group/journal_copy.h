@@ -64,9 +64,7 @@ struct CopyState {
 // again.
 class JournalCopy {
  public:
-  // A journal whose mark matches `confirmation_code` does not count as outdated.
-  static absl::StatusOr<std::unique_ptr<JournalCopy>> open(const std::filesystem::path& state_directory,
-                                                           std::string_view confirmation_code = "");
+  static absl::StatusOr<std::unique_ptr<JournalCopy>> open(const std::filesystem::path& state_directory);
 
   // The records of all `commands` share one sync. `on_step` runs after each step, which has at most a few syncs.
   absl::Status apply_commands(
@@ -112,7 +110,7 @@ class JournalCopy {
   GraphStore graphs_;
   std::function<void()> on_step_;  // Of the running apply_commands.
   CopyState state_;
-  pb::JournalVersion generation_version_;  // Of a journal that is current in the joined generation, without a position.
+  pb::JournalVersion generation_version_;  // Of a journal at the start of the joined generation.
   bool is_current_ = false;
   std::optional<Segment> segment_;
   // Not OK: the journal ends before its synced position, so it may be replaced but not continued.

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "group/journal_history.h"
 #include "protocol/ids.h"
 
 namespace handoff {
@@ -24,10 +25,12 @@ constexpr TimeUs kRetentionUs = 10 * kSecond;
 
 }  // namespace
 
-Member::Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_release)
+Member::Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_release,
+               JournalConfirmation confirmation)
     : index_(index),
       host_(host),
       etcd_release_(std::move(etcd_release)),
+      confirmation_(std::move(confirmation)),
       copy_(std::move(copy)),
       incarnation_(host.generate_id()) {}
 
@@ -98,8 +101,17 @@ pb::MemberStatus Member::get_status() const {
     status.add_seen_incarnations(index == index_ ? status.incarnation() : peers_[index].status.incarnation());
     status.add_seen_times_us(peers_[index].status.time_us());
   }
-  if (!membership_) return status;
+  if (!membership_) {
+    status.set_confirmation_code(confirmation_.code);
+    return status;
+  }
   *status.mutable_generation() = membership_->generation;
+  // A history is unbounded, and only a member that waits for a generation reads one.
+  clear_history(*status.mutable_journal());
+  const auto has_joined = [this](const Peer& peer) { return is_in_generation(&peer.status); };
+  if (std::ranges::count_if(peers_, has_joined) == kGroupSize - 1) {
+    clear_history(*status.mutable_generation()->mutable_base());
+  }
   for (uint64_t incarnation : membership_->admitted_incarnations) status.add_admitted_incarnations(incarnation);
   status.set_is_voter(membership_->consensus->get_state().is_voter);
   status.set_is_current(is_current());

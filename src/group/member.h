@@ -33,6 +33,12 @@ class MemberHost {
   virtual void report_failure(const absl::Status& cause) = 0;
 };
 
+// How the operator chooses a journal when the members cannot prove that one is complete.
+struct JournalConfirmation {
+  std::string code;     // Of --confirm-journal.
+  std::string command;  // The shell command that starts this member, without that option.
+};
+
 // A member never votes with state from before its start, because its disk may be old. It either joins the running
 // generation as a new participant, which the other two must commit, or all three members compare their journals and
 // found a new generation. Timeouts count ticks, which stop while the process is paused. Deterministic and without I/O;
@@ -43,7 +49,8 @@ class Member {
   // The member fails if one step of its copy takes longer.
   static constexpr TimeUs kDiskTimeoutUs = 60 * kSecond;
 
-  Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_release = "");
+  Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_release = "",
+         JournalConfirmation confirmation = {});
 
   void handle_tick();
   // The number of workers that this member reaches.
@@ -138,6 +145,7 @@ class Member {
   const size_t index_;
   MemberHost& host_;
   const std::string etcd_release_;
+  const JournalConfirmation confirmation_;
   CopyState copy_;
   size_t pending_command_count_ = 0;
   bool is_only_probe_pending_ = false;  // Meaningless if pending_command_count_ is 0.

@@ -2,8 +2,8 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "group/generation_files.h"
 #include "group/journal_comparison.h"
+#include "group/journal_history.h"
 #include "group/member.h"
 
 namespace handoff {
@@ -116,10 +116,10 @@ bool Member::are_peers_waiting() const {
   return true;
 }
 
-// Every acknowledged record is in two journals, so the newest of three has it even if one disk is old. Every member
-// compares the journals, so that each logs a conflict.
+// Every acknowledged record is in two journals, so one that contains all three has it even if one disk is old. Every
+// member compares the journals, so that each logs a conflict.
 void Member::found_generation() {
-  std::array<pb::MemberStatus, kGroupSize> statuses;
+  MemberStatuses statuses;
   pb::Generation generation;
   uint64_t cluster_id = 0;
   for (size_t index = 0; index < kGroupSize; ++index) {
@@ -129,12 +129,12 @@ void Member::found_generation() {
     generation.add_founders(status.incarnation());
     generation.set_number(std::max(generation.number(), get_reserved_number(status) + 1));
   }
-  const absl::StatusOr<pb::JournalVersion> base = choose_base(statuses);
-  if (!base.ok() && host_.get_time() >= next_conflict_notice_us_) {
+  const std::optional<pb::JournalVersion> base = choose_base(statuses);
+  if (!base && host_.get_time() >= next_conflict_notice_us_) {
     next_conflict_notice_us_ = host_.get_time() + kNoticeIntervalUs;
-    log_warning("{}", get_message(base.status()));
+    log_warning("{}", describe_journal_choices(statuses, confirmation_.command));
   }
-  if (!base.ok() || index_ != kFoundingMemberIndex) return;
+  if (!base || index_ != kFoundingMemberIndex) return;
   *generation.mutable_base() = *base;
   generation.set_id(host_.generate_id());
   join_generation(generation, true);
@@ -142,8 +142,8 @@ void Member::found_generation() {
 
 void Member::join_generation(const pb::Generation& generation, bool is_founder) {
   const pb::JournalVersion& base = generation.base();
-  const bool is_base = is_founder && copy_.version.position() == base.position() &&
-                       (base.position() == 0 || is_same_generation(copy_.version, base));
+  const bool is_base =
+      is_founder && copy_.version.position() == base.position() && contains_journal(base, copy_.version);
   if (is_founder) {
     log_info("compared all journals: generation={} starts at journal_position={}, and this member has {}",
              generation.number(), base.position(), copy_.version.position());

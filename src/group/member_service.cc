@@ -16,8 +16,7 @@ constexpr TimeUs kMaxMemberListAgeUs = 500 * kMillisecond;  // Less than an elec
 
 absl::StatusOr<std::unique_ptr<MemberService>> MemberService::start(MemberOptions options) {
   HANDOFF_ASSIGN_OR_RETURN(EtcdProgram etcd_program, find_etcd_program(options.state_directory / kEtcdLogName));
-  HANDOFF_ASSIGN_OR_RETURN(std::unique_ptr<JournalCopy> copy,
-                           JournalCopy::open(options.state_directory, options.confirmation_code));
+  HANDOFF_ASSIGN_OR_RETURN(std::unique_ptr<JournalCopy> copy, JournalCopy::open(options.state_directory));
   std::unique_ptr<MemberService> service(
       new MemberService(std::move(options), std::move(etcd_program), std::move(copy)));
   HANDOFF_ASSIGN_OR_RETURN(service->listener_,
@@ -37,7 +36,7 @@ MemberService::MemberService(MemberOptions options, EtcdProgram etcd_program, st
       signals_(io_context_, SIGTERM, SIGINT),
       watcher_(io_context_, tls_, options_.access,
                {options_.index, std::bind_front(&MemberService::handle_peer_change, this)}),
-      member_(new Member(options_.index, copy->get_state(), *this, etcd_program_.release)),
+      member_(new Member(options_.index, copy->get_state(), *this, etcd_program_.release, options_.confirmation)),
       tick_timer_(io_context_, Member::kTickIntervalUs, [this] { handle_tick(); }),
       writer_(
           std::move(copy), options_.fsync_delay_us,

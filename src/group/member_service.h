@@ -27,7 +27,7 @@ struct MemberOptions {
   Address listen_address;
   std::filesystem::path state_directory;  // The caller has locked it.
   TimeUs fsync_delay_us = 0;              // For benchmarks; see ServerOptions.
-  std::string confirmation_code;          // See SchedulerOptions.
+  JournalConfirmation confirmation;
 };
 
 // The public calls are thread-safe. The member stops on SIGTERM, on SIGINT, after a failure and on destruction.

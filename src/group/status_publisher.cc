@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "group/journal_history.h"
+
 namespace handoff {
 namespace {
 
 constexpr TimeUs kStateIntervalUs = kSecond;
 constexpr TimeUs kAcknowledgementTimeoutUs = 5 * kStateIntervalUs / 2;
-// A watcher with this much unsent is not reading. It is dropped, and connects again.
+// A watcher with this much unsent besides one status is not reading. It is dropped, and connects again.
 constexpr size_t kMaxQueuedBytes = 64 << 10;
 
 }  // namespace
@@ -19,7 +21,7 @@ void StatusPublisher::add_watcher(std::shared_ptr<Connection> connection, bool w
     watcher.reachable_until_us = get_time_us() + kAcknowledgementTimeoutUs;
   };
   watcher.connection->set_callbacks({.on_frame = handle_acknowledgement});
-  watcher.connection->send_frame(frame_);
+  watcher.connection->send_frame(watches_progress ? progress_frame_ : state_frame_);
 }
 
 size_t StatusPublisher::count_workers() const {
@@ -28,22 +30,26 @@ size_t StatusPublisher::count_workers() const {
   });
 }
 
-void StatusPublisher::publish_status(const pb::MemberStatus& status) {
+void StatusPublisher::publish_status(pb::MemberStatus status) {
   const bool has_new_term = std::exchange(term_, status.term()) != status.term();
-  frame_ = status.SerializeAsString();
-  send_status(progress_watchers_, 0);
-  send_status(state_watchers_, has_new_term ? 0 : kStateIntervalUs);
+  progress_frame_ = status.SerializeAsString();
+  send_status(progress_watchers_, progress_frame_, 0);
+  // Workers and clients read no history.
+  if (status.has_journal()) clear_history(*status.mutable_journal());
+  if (status.has_generation()) clear_history(*status.mutable_generation()->mutable_base());
+  state_frame_ = status.SerializeAsString();
+  send_status(state_watchers_, state_frame_, has_new_term ? 0 : kStateIntervalUs);
 }
 
-void StatusPublisher::send_status(std::list<Watcher>& watchers, TimeUs min_interval_us) {
+void StatusPublisher::send_status(std::list<Watcher>& watchers, std::string_view frame, TimeUs min_interval_us) {
   const TimeUs now_us = get_time_us();
   for (size_t count = watchers.size(); count > 0 && now_us - watchers.front().sent_at_us >= min_interval_us; --count) {
     Watcher& watcher = watchers.front();
-    if (!watcher.connection->is_open() || watcher.connection->get_queued_bytes() > kMaxQueuedBytes) {
+    if (!watcher.connection->is_open() || watcher.connection->get_queued_bytes() > kMaxQueuedBytes + frame.size()) {
       watchers.pop_front();
       continue;
     }
-    watcher.connection->send_frame(frame_);
+    watcher.connection->send_frame(frame);
     watcher.sent_at_us = now_us;
     watchers.splice(watchers.end(), watchers, watchers.begin());
   }

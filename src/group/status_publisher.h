@@ -13,7 +13,7 @@ class StatusPublisher {
  public:
   void add_watcher(std::shared_ptr<Connection> connection, bool watches_progress);
   // Called at least every tick.
-  void publish_status(const pb::MemberStatus& status);
+  void publish_status(pb::MemberStatus status);
   // Counts the watchers that have recently acknowledged a status.
   size_t count_workers() const;
 
@@ -24,10 +24,11 @@ class StatusPublisher {
     TimeUs reachable_until_us = 0;
   };
 
-  void send_status(std::list<Watcher>& watchers, TimeUs min_interval_us);
+  static void send_status(std::list<Watcher>& watchers, std::string_view frame, TimeUs min_interval_us);
 
   uint64_t term_ = 0;
-  std::string frame_;
+  std::string progress_frame_;
+  std::string state_frame_;
   // Each list is in the order of sent_at_us.
   std::list<Watcher> progress_watchers_;
   std::list<Watcher> state_watchers_;

@@ -1,10 +1,14 @@
 #include "server/group_server.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "base/file.h"
 #include "base/log.h"
+#include "base/shell_quote.h"
 #include "group/member_service.h"
 #include "net/socket.h"
 #include "server/event_loop.h"
@@ -116,11 +120,27 @@ void release_free_memory() {
   mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 }
 
+// Returns the shell command that has started this process, without --confirm-journal.
+absl::StatusOr<std::string> read_own_command() {
+  HANDOFF_ASSIGN_OR_RETURN(const std::string bytes, read_file("/proc/self/cmdline"));
+  const std::vector<std::string> arguments = absl::StrSplit(std::string(bytes, 0, bytes.size() - 1), '\0');
+  std::vector<std::string> words;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (arguments[index] == "--confirm-journal") {
+      ++index;
+    } else if (!arguments[index].starts_with("--confirm-journal=")) {
+      words.push_back(quote_for_shell(arguments[index]));
+    }
+  }
+  return absl::StrJoin(words, " ");
+}
+
 absl::Status run_member(const ServerOptions& options, const Access& access) {
+  HANDOFF_ASSIGN_OR_RETURN(std::string command, read_own_command());
   MemberOptions member{.access = access,
                        .state_directory = options.state_directory,
                        .fsync_delay_us = options.fsync_delay_us,
-                       .confirmation_code = options.scheduler.confirmation_code};
+                       .confirmation = {options.scheduler.confirmation_code, std::move(command)}};
   HANDOFF_RETURN_IF_ERROR(identify_member(options.listen_address, member));
   HANDOFF_ASSIGN_OR_RETURN(const std::unique_ptr<MemberService> service, MemberService::start(member));
   LeaderSampler sampler;
@@ -148,7 +168,8 @@ absl::Status run_member(const ServerOptions& options, const Access& access) {
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
     if (term->has_ended()) continue;
     if (absl::IsFailedPrecondition(status)) {
-      log_warning("to continue from another state directory, stop all members, and start it with two empty ones");
+      log_warning(
+          "to continue from another state directory, stop all members, start it with two empty ones, and confirm it");
     }
     if (!status.ok()) service->report_failure(status);
     return status;

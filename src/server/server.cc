@@ -38,7 +38,7 @@ absl::Status run_single_scheduler(const ServerOptions& options, const Access& ac
   };
   HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection));
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
-  HANDOFF_RETURN_IF_ERROR(record_end_of_group(options.state_directory, segment.get_next_position() - 1));
+  HANDOFF_RETURN_IF_ERROR(record_single_epoch(options.state_directory, segment.get_next_position() - 1));
   const auto open_journal = [&](std::function<void()> notify) {
     const JournalOptions journal_options{options.fsync_delay_us, options.sync_each_record};
     return std::make_unique<LocalJournal>(graphs, std::move(segment), journal_options, std::move(notify));

@@ -1,5 +1,7 @@
 """Runs a group of three schedulers for a Cluster, on loopback."""
 
+import re
+import shlex
 import shutil
 import subprocess
 from pathlib import Path
@@ -16,6 +18,7 @@ class Group:
         self.cluster = cluster
         self.arguments = arguments
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.log_offsets: dict[int, int] = {}  # Where the log of each member's present process starts.
         self.access_files = [cluster.access_file for _ in MEMBERS]
         self.directories = [cluster.state_directory, *(cluster.directory / f"member-{index}" for index in MEMBERS[1:])]
         self.addresses = [cluster.address, *(cluster.reserve_address() for _ in MEMBERS[1:])]
@@ -29,9 +32,24 @@ class Group:
         for index in indexes or MEMBERS:
             options: list[Argument] = ["--state-directory", self.directories[index], "--listen", self.addresses[index]]
             options += ["--access", self.access_files[index], *self.arguments]
-            self.processes[index] = self.cluster.scheduler = self.cluster.spawn(
-                f"member-{index}", "scheduler", *options
-            )
+            self.spawn_member(index, "scheduler", *options)
+
+    def spawn_member(self, index: int, *arguments: Argument) -> None:
+        name = f"member-{index}"
+        self.log_offsets[index] = len(self.cluster.read_log(name)) if index in self.log_offsets else 0
+        self.processes[index] = self.cluster.scheduler = self.cluster.spawn(name, *arguments)
+
+    def confirm_journal(self, index: int) -> None:
+        """Expects the members to wait, and restarts member `index` with the command that it logs for its journal."""
+
+        def find_commands() -> list[str]:
+            log = self.cluster.read_log(f"member-{index}")[self.log_offsets[index] :]
+            return re.findall(rf"member {index + 1} has generation=.*\n +(.* --confirm-journal \w+)\n", log)
+
+        command = wait_until(find_commands, "the members wait for --confirm-journal")[-1]
+        assert self.get_states() == ["catching-up"] * len(MEMBERS)
+        self.kill_members(index)
+        self.spawn_member(index, *shlex.split(command)[1:])
 
     def kill_members(self, *indexes: int) -> None:
         processes = [self.processes.pop(index) for index in indexes or MEMBERS]

@@ -242,6 +242,8 @@ def test_replaces_a_machine_and_then_recovers_from_that_one_member(group):
             group.addresses[index] = cluster.reserve_address()
         group.write_access_file(cluster.access_file, group.addresses)
         group.start_members(*lost_members)
+        if len(lost_members) == 2:
+            group.confirm_journal(0)
         group.wait_for_all_members()
     job.finish()
 
@@ -255,6 +257,7 @@ def test_group_stops_on_an_outdated_journal_and_continues_from_the_current_one(g
         group.replace_directory(index, old_copy if index == 0 else None)
     worker.process.send_signal(signal.SIGSTOP)  # Until every member could lead.
     group.start_members()
+    group.confirm_journal(0)
     group.wait_for_all_members()
     worker.process.send_signal(signal.SIGCONT)
     wait_until(lambda: [process.poll() for process in group.processes.values()].count(1) == 2, "two leaders exit")
@@ -263,6 +266,7 @@ def test_group_stops_on_an_outdated_journal_and_continues_from_the_current_one(g
     for index in MEMBERS:
         group.replace_directory(index, current_copy if index == 2 else None)
     group.start_members()
+    group.confirm_journal(2)
     group.wait_for_all_members()
     job.finish()
 

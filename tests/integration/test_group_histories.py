@@ -1,4 +1,4 @@
-"""Members whose journals have different histories continue the right one, and delete no record of another."""
+"""Members whose journals have different histories continue only a confirmed one, and delete no record of another."""
 
 import shutil
 
@@ -27,18 +27,10 @@ def start_group(group):
 
 
 def resolve_conflict(group, kept_index):
-    """Expects the members to refuse, and then follows docs/failover.md to continue the journal of `kept_index`."""
+    """Starts all members, expects them to wait, and confirms the journal of member `kept_index`."""
     group.write_access_file(group.cluster.access_file, group.addresses)
     group.start_members()
-    logs = [f"member-{index}" for index in MEMBERS]
-    wait_until(lambda: all("may have different histories" in group.cluster.read_log(name) for name in logs))
-    assert group.get_states() == ["catching-up"] * 3
-    assert list_replaced_journals(group) == []
-    others = set(MEMBERS) - {kept_index}
-    group.kill_members(*others)
-    for index in others:
-        group.replace_directory(index, None)
-    group.start_members(*others)
+    group.confirm_journal(kept_index)
     group.wait_for_all_members()
 
 
@@ -69,17 +61,22 @@ def test_journal_that_a_single_scheduler_found_outdated_supersedes_no_member(gro
     group.start_members(lagging)
     assert group.processes[lagging].wait(TIMEOUT_SECONDS) == 1
     assert "is an outdated copy" in cluster.read_log(f"member-{lagging}")
-    start_group(group)
+    resolve_conflict(group, leader)
     assert list_job_names(cluster) == ["late"]
     assert [path.parent for path in list_replaced_journals(group)] == [group.directories[lagging]]
 
 
-@pytest.mark.parametrize("code_kind", ["none", "wrong", "printed"])
-def test_outdated_backup_from_before_the_conversion_yields_to_the_group_unless_confirmed(cluster, code_kind):
+@pytest.mark.parametrize("keeps_backup", [False, True])
+def test_outdated_backup_from_before_the_conversion_conflicts_with_the_group(cluster, keeps_backup):
     submit_job(cluster, "early")
     cluster.kill_scheduler()
     group = Group(cluster)
     backup = group.save_directory(0)
+    group.write_access_file(cluster.access_file, group.addresses[:1])
+    cluster.start_scheduler()
+    for _ in range(10):  # The backup stays shorter than the journal at the conversion.
+        submit_job(cluster, "single")
+    cluster.kill_scheduler()
     start_group(group)
     worker = cluster.start_worker()
     early_graphs = set((group.directories[0] / "graphs").glob("?" * 32))
@@ -93,17 +90,21 @@ def test_outdated_backup_from_before_the_conversion_yields_to_the_group_unless_c
     group.start_members(0)
     assert group.processes[0].wait(TIMEOUT_SECONDS) == 1
     assert "is an outdated copy" in cluster.read_log("member-0")
-    if code_kind == "printed":
-        group.arguments += ("--confirm-journal", find_code(cluster.read_log("member-0")))
-        resolve_conflict(group, kept_index=0)
+    # This code clears the worker's mark, and chooses no journal.
+    group.arguments += ("--confirm-journal", find_code(cluster.read_log("member-0")))
+    if keeps_backup:
+        group.write_access_file(cluster.access_file, group.addresses)
+        group.start_members()
+        group.confirm_journal(0)
+        assert group.processes[0].wait(TIMEOUT_SECONDS) == 1  # The leader asks for the code of the mark.
+        group.kill_members()
+        start_group(group)
         assert list_job_names(cluster) == ["early"]
-        assert list_replaced_journals(group) == []
-        return
-    if code_kind == "wrong":
-        group.arguments += ("--confirm-journal", "00000000")
-    start_group(group)
-    assert list_job_names(cluster) == ["early", "late"]
-    assert group.directories[0] in [path.parent for path in list_replaced_journals(group)]
+    else:
+        resolve_conflict(group, 1)
+        assert list_job_names(cluster) == ["early"] + ["single"] * 10 + ["late"]
+    replaced_directories = group.directories[1:] if keeps_backup else group.directories[:1]
+    assert [path.parent for path in list_replaced_journals(group)] == replaced_directories
 
 
 @pytest.mark.parametrize(
@@ -115,7 +116,7 @@ def test_two_recoveries_keep_both_histories(group, restarts_all, abandoned_count
     lost_directory = group.save_directory(lost)
     for index in set(MEMBERS) - {survivor}:
         group.replace_directory(index, None)
-    start_group(group)
+    resolve_conflict(group, survivor)
     for _ in range(abandoned_count):
         submit_job(cluster, "abandoned")
     for _ in range(generation_count - 1):  # The abandoned history gets a higher number than the final one.
@@ -126,7 +127,7 @@ def test_two_recoveries_keep_both_histories(group, restarts_all, abandoned_count
     abandoned_directory = group.save_directory(survivor)
     for index in MEMBERS:
         group.replace_directory(index, lost_directory if index == lost else None)
-    start_group(group)
+    resolve_conflict(group, lost)
     submit_job(cluster, "final")
     wait_for_equal_journals(group)
 
@@ -134,6 +135,8 @@ def test_two_recoveries_keep_both_histories(group, restarts_all, abandoned_count
     group.kill_members(*restarted)
     group.replace_directory(survivor, abandoned_directory)
     group.start_members(*restarted)
+    if restarts_all:
+        group.confirm_journal(lost)
     group.wait_for_all_members()
     assert list_job_names(cluster) == ["early"] + ["late"] * 5 + ["final"]
     assert list_kept_job_names(group) == ["early"] + ["abandoned"] * abandoned_count
@@ -145,7 +148,7 @@ def test_members_refuse_to_choose_between_two_histories(group):
     lost_directory = group.save_directory(lost)
     for index in set(MEMBERS) - {survivor}:
         group.replace_directory(index, None)
-    start_group(group)
+    resolve_conflict(group, survivor)
     wait_for_equal_journals(group)
     group.kill_members()
     start_single_scheduler(group, survivor)
@@ -154,14 +157,15 @@ def test_members_refuse_to_choose_between_two_histories(group):
     abandoned_directory = group.save_directory(survivor)
     for index in MEMBERS:
         group.replace_directory(index, lost_directory if index == lost else None)
-    start_group(group)
+    resolve_conflict(group, lost)
     submit_job(cluster, "final")
     wait_for_equal_journals(group)
     group.kill_members()
 
     group.replace_directory(survivor, abandoned_directory)
+    logs = {f"member-{index}": len(cluster.read_log(f"member-{index}")) for index in MEMBERS}
     group.start_members()
-    wait_until(lambda: all("may have different histories" in cluster.read_log(f"member-{index}") for index in MEMBERS))
+    wait_until(lambda: all("provably contains" in cluster.read_log(name)[offset:] for name, offset in logs.items()))
     assert group.get_states() == ["catching-up"] * 3
     group.kill_members(survivor)
     group.replace_directory(survivor, None)
@@ -198,6 +202,20 @@ def test_copies_of_a_single_scheduler_form_a_group(group):
         group.replace_directory(index, group.save_directory(0))
     start_group(group)
     assert list_job_names(group.cluster) == ["early", "single"]
+
+
+def test_single_scheduler_forms_a_group_with_its_old_backup(cluster):
+    submit_job(cluster, "early")
+    cluster.kill_scheduler()
+    backup = shutil.copytree(cluster.state_directory, cluster.directory / "backup")
+    cluster.start_scheduler("--snapshot-interval=1")
+    submit_job(cluster, "late")
+    cluster.kill_scheduler()
+    group = Group(cluster)
+    group.directories[1] = backup
+    start_group(group)
+    assert list_job_names(cluster) == ["early", "late"]
+    assert list_replaced_journals(group) == []
 
 
 def test_longer_journal_of_a_single_scheduler_conflicts_with_later_records_of_the_group(group):
@@ -292,7 +310,7 @@ def test_replaced_journal_is_kept_where_hard_links_fail(group):
     lost_directory = group.save_directory(returning)
     for index in set(MEMBERS) - {survivor}:
         group.replace_directory(index, None)
-    start_group(group)
+    resolve_conflict(group, survivor)
     group.kill_members(returning)
     group.replace_directory(returning, lost_directory)
     graphs = group.directories[returning] / "graphs"

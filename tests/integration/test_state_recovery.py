@@ -284,16 +284,10 @@ def test_journal_of_a_single_scheduler_conflicts_with_longer_ones_of_the_group_b
     group.kill_members(lagging)
     group.write_access_file(group.cluster.access_file, group.addresses)
     group.start_members()
-    logs = [f"member-{index}" for index in MEMBERS]
-    wait_until(lambda: all("may have different histories" in group.cluster.read_log(name) for name in logs))
-    assert list_replaced_journals(group) == []
-    others = set(MEMBERS) - {lagging}
-    group.kill_members(*others)
-    for index in others:
-        group.replace_directory(index, None)
-    group.start_members(*others)
+    group.confirm_journal(lagging)
     group.wait_for_all_members()
     assert list_job_names(group.cluster) == ["early", "single"]
+    assert len(list_replaced_journals(group)) == 2
 
 
 def test_returning_member_keeps_records_that_the_group_lacks(group):
@@ -303,6 +297,7 @@ def test_returning_member_keeps_records_that_the_group_lacks(group):
     for index in set(MEMBERS) - {survivor}:
         group.replace_directory(index, None)
     group.start_members()
+    group.confirm_journal(survivor)
     group.wait_for_all_members()
     group.kill_members(returning)
     group.replace_directory(returning, lost_directory)

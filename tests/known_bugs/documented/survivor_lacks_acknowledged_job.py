@@ -1,4 +1,4 @@
-"""A recovery from one surviving member silently loses a job that the other two had acknowledged.
+"""A recovery from one surviving member, once confirmed, lacks a job that the other two had acknowledged.
 
 The survivor was paused during the submit. With --control, it has the job before the others are lost.
 """
@@ -23,6 +23,7 @@ def show_bug(cluster):
     for index in (leader, follower):
         group.replace_directory(index, None)
     group.start_members()
+    group.confirm_journal(survivor)
     group.wait_for_all_members()
     if not cluster.get_json("jobs"):
         return f"the group serves without the acknowledged job_id={job_id}"

@@ -61,6 +61,25 @@ void GroupSimulation::wait_for_recovery() {
   SIMULATION_EXPECT(run_until(has_recovered, kRecoveryTimeoutUs), "the group does not recover");
 }
 
+MemberStatuses GroupSimulation::get_statuses() const {
+  MemberStatuses statuses;
+  std::ranges::transform(members_, statuses.begin(), &SimulatedMember::get_status);
+  return statuses;
+}
+
+bool GroupSimulation::needs_confirmation() const {
+  const auto is_waiting = [](const SimulatedMember& member) {
+    return member.is_alive() && member.get_generation_id() == 0 && member.get_status().incarnation() != 0;
+  };
+  return std::ranges::all_of(members_, is_waiting) && !choose_base(get_statuses());
+}
+
+void GroupSimulation::confirm_journal(size_t index) {
+  const std::string code = compute_journal_code(get_statuses(), index);
+  members_[index].stop_process();
+  members_[index].start_process(code);
+}
+
 void GroupSimulation::start_members() {
   for (SimulatedMember& member : members_) member.start_process();
 }
@@ -81,12 +100,13 @@ void GroupSimulation::restore_disk(size_t index, const fs::path& backup) {
   if (!backup.empty()) fs::rename(backup, members_[index].get_directory());
 }
 
+bool GroupSimulation::has_acknowledged_records(const SimulatedMember& member) const {
+  const std::vector<uint64_t> ids = member.read_record_ids();
+  return std::ranges::mismatch(world_.acknowledged_ids, ids).in1 == world_.acknowledged_ids.end();
+}
+
 void GroupSimulation::check_majority_on_disk() const {
-  const std::vector<uint64_t>& acknowledged = world_.acknowledged_ids;
-  const auto has_all_records = [&](const SimulatedMember& member) {
-    const std::vector<uint64_t> ids = member.read_record_ids();
-    return std::ranges::mismatch(acknowledged, ids).in1 == acknowledged.end();
-  };
+  const auto has_all_records = std::bind_front(&GroupSimulation::has_acknowledged_records, this);
   SIMULATION_EXPECT(std::ranges::count_if(members_, has_all_records) >= 2, "an acknowledged record is on one disk");
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "group/journal_comparison.h"
 #include "simulated_member.h"
 
 namespace handoff::simulation {
@@ -26,6 +27,11 @@ class GroupSimulation {
   // Runs until a further record is acknowledged and all members are current.
   void wait_for_recovery();
 
+  // Whether all members run and wait for --confirm-journal.
+  bool needs_confirmation() const;
+  // Restarts member `index` with the code of its own journal. Requires needs_confirmation().
+  void confirm_journal(size_t index);
+
   void start_members();
   void stop_members();
   // These two require that the member is stopped. An empty `backup` is an empty disk.
@@ -33,6 +39,7 @@ class GroupSimulation {
   void restore_disk(size_t index, const std::filesystem::path& backup);
   // Requires that all members are stopped.
   void check_majority_on_disk() const;
+  bool has_acknowledged_records(const SimulatedMember& member) const;
 
  private:
   // By `time_us`, a follower must be connected to a running member and have `position`.
@@ -41,6 +48,7 @@ class GroupSimulation {
     uint64_t position = 0;
   };
 
+  MemberStatuses get_statuses() const;
   void handle_tick();
   void check_liveness();
   void check_followers();

@@ -2,237 +2,181 @@
 
 #include <gtest/gtest.h>
 
-#include "group/generation_files.h"
+#include <random>
+
+#include "group/journal_history.h"
 
 namespace handoff {
 namespace {
 
-// Returns `journal` after `count` further generations of 10 records. `history` sets their ids apart.
-pb::JournalVersion add_generations(pb::JournalVersion journal, int count, uint64_t history = 1) {
-  for (; count > 0; --count) {
-    pb::JournalVersion next;
-    next.set_generation(std::max(journal.generation(), journal.ended_generation()) + 1);
-    next.set_generation_id(1000 * history + next.generation());
-    next.set_position(journal.position() + 10);
-    next.mutable_ancestors()->Swap(journal.mutable_ancestors());
-    *next.add_ancestors() = journal;
-    while (next.ancestors_size() > kMaxAncestorCount) next.mutable_ancestors()->DeleteSubrange(0, 1);
-    journal = next;
-  }
+using Journals = std::array<pb::JournalVersion, kGroupSize>;
+
+pb::JournalVersion add_records(pb::JournalVersion journal, int64_t count) {
+  journal.set_position(journal.position() + count);
   return journal;
 }
 
-// Returns `journal` after a single scheduler has added 10 records.
-pb::JournalVersion end_group(pb::JournalVersion journal, uint64_t reserved_number) {
-  pb::JournalVersion single;
-  single.set_ended_generation(reserved_number);
-  single.set_generation_id(99);
-  single.set_position(journal.position() + 10);
-  single.mutable_ancestors()->Swap(journal.mutable_ancestors());
-  *single.add_ancestors() = journal;
-  return single;
-}
-
-// Checks every order of the members. `expected` is null for a refusal. `reserved_number` is that of the last journal.
-void expect_base(const std::array<pb::JournalVersion, kGroupSize>& journals, const pb::JournalVersion* expected,
-                 uint64_t reserved_number = 0) {
-  std::array<size_t, kGroupSize> order = {0, 1, 2};
-  do {
-    std::array<pb::MemberStatus, kGroupSize> statuses;
-    for (size_t index = 0; index < kGroupSize; ++index) *statuses[order[index]].mutable_journal() = journals[index];
-    statuses[order.back()].set_reserved_generation(reserved_number);
-    const absl::StatusOr<pb::JournalVersion> base = choose_base(statuses);
-    EXPECT_EQ(base.ok() ? base->ShortDebugString() : "refused", expected ? expected->ShortDebugString() : "refused");
-  } while (std::ranges::next_permutation(order).found);
+MemberStatuses make_statuses(const Journals& journals) {
+  MemberStatuses statuses;
+  for (size_t index = 0; index < kGroupSize; ++index) *statuses[index].mutable_journal() = journals[index];
+  return statuses;
 }
 
 class JournalComparisonTest : public testing::Test {
  protected:
+  // Returns `journal` after a run of a single scheduler.
+  pb::JournalVersion run_single(const pb::JournalVersion& journal, int64_t record_count = 10) {
+    return add_records(start_epoch(journal, ++last_id_), record_count);
+  }
+
+  // Returns `journal` after `count` further generations of 10 records.
+  pb::JournalVersion run_group(pb::JournalVersion journal, int count = 1) {
+    const uint64_t number = journal.generation() + count;
+    for (; count > 0; --count) journal = run_single(journal);
+    journal.set_generation(number);
+    return journal;
+  }
+
+  uint64_t last_id_ = 0;
   const pb::JournalVersion empty_;
-  const pb::JournalVersion common_ = add_generations({}, 1);
-  const pb::JournalVersion current_ = add_generations(common_, 1);
+  const pb::JournalVersion single_ = run_single(empty_);
+  const pb::JournalVersion common_ = run_group(single_);
+  const pb::JournalVersion current_ = run_group(common_);
 };
 
-TEST_F(JournalComparisonTest, RefusesAHistoryThatIsTooLongToCompare) {
-  expect_base({add_generations(common_, kMaxAncestorCount + 2, 2), current_, current_}, nullptr);
-}
-
-TEST_F(JournalComparisonTest, RefusesAnotherHistoryThatHadASingleScheduler) {
-  const pb::JournalVersion single = end_group(add_generations(common_, 1, 2), 2);
-  expect_base({single, current_, current_}, nullptr);
-  expect_base({add_generations(single, 1, 2), current_, current_}, nullptr);
-}
-
-TEST_F(JournalComparisonTest, RefusesTwoHistoriesWithOneMemberEach) {
-  for (const int count : {1, 3}) {
-    expect_base({add_generations(common_, count, 2), current_, empty_}, nullptr);
-    expect_base({add_generations(common_, count, 2), current_, common_}, nullptr);
+TEST_F(JournalComparisonTest, ContinuesOnlyAJournalThatContainsTheOthers) {
+  struct TestCase {
+    std::string_view name;
+    Journals journals;
+    bool is_first_continued;  // Otherwise the members wait.
+  };
+  const pb::JournalVersion ended = run_single(current_);
+  const pb::JournalVersion regrouped = run_group(ended);
+  const pb::JournalVersion ahead = add_records(current_, 1);
+  const TestCase test_cases[] = {
+      {"new group", {empty_, empty_, empty_}, true},
+      {"lagging members", {ahead, current_, common_}, true},
+      {"one empty disk", {ahead, current_, empty_}, true},
+      {"very old backup", {run_group(current_, 100), common_, empty_}, true},
+      {"backup from before the conversion", {current_, add_records(single_, -1), empty_}, true},
+      {"conversion", {single_, empty_, empty_}, true},
+      {"conversion with copies", {single_, single_, single_}, true},
+      {"conversion beside an old backup", {run_single(single_), single_, empty_}, true},
+      {"second conversion", {ended, current_, common_}, true},
+      {"second conversion with empty disks", {ended, empty_, empty_}, true},
+      {"power cut in a second conversion", {regrouped, ended, current_}, true},
+      {"second single scheduler", {run_single(regrouped), ended, current_}, true},
+      {"single scheduler that wrote nothing", {ahead, run_single(current_, 0), current_}, true},
+      {"single survivor", {current_, empty_, empty_}, false},
+      {"two histories", {run_group(common_), current_, empty_}, false},
+      {"two histories and their ancestor", {run_group(common_, 3), current_, common_}, false},
+      {"two members against one", {run_group(common_, 3), current_, current_}, false},
+      {"two members against a long history", {run_group(common_, 100), current_, current_}, false},
+      {"history that had a single scheduler", {run_group(run_single(common_)), current_, current_}, false},
+      {"lost member beside a recovery", {current_, add_records(common_, 5), current_}, false},
+      {"single scheduler on a lagging member", {ended, ahead, ahead}, false},
+      {"group that outran a single scheduler", {ended, add_records(current_, 11), empty_}, false},
+      {"conversion of a lagging member", {regrouped, ahead, regrouped}, false},
+      {"two single schedulers", {run_single(single_), run_single(single_), empty_}, false},
+      {"two former members", {ended, run_single(current_, 11), empty_}, false},
+      {"single scheduler past its conversion", {add_records(single_, 1), common_, common_}, false},
+      {"former member past its conversion", {add_records(ended, 1), regrouped, empty_}, false},
+      {"short backup that has run", {run_single(add_records(single_, -5), 1), current_, current_}, false},
+  };
+  for (const auto& [name, journals, is_first_continued] : test_cases) {
+    SCOPED_TRACE(name);
+    std::array<size_t, kGroupSize> order = {0, 1, 2};
+    do {
+      const auto base = choose_base(make_statuses({journals[order[0]], journals[order[1]], journals[order[2]]}));
+      ASSERT_EQ(base.has_value(), is_first_continued);
+      if (!base) continue;
+      EXPECT_EQ(base->epoch_id(), journals[0].epoch_id());
+      EXPECT_EQ(base->position(), journals[0].position());
+    } while (std::ranges::next_permutation(order).found);
   }
 }
 
-TEST_F(JournalComparisonTest, RecoveryFromALaggingSurvivorNeedsASecondMember) {
-  pb::JournalVersion lost = common_;
-  lost.set_position(common_.position() + 5);
-  expect_base({current_, lost, lost}, nullptr);
-  expect_base({current_, lost, current_}, &current_);
+TEST_F(JournalComparisonTest, MemberThatHasJoinedButNotFetchedIsNoLostDisk) {
+  MemberStatuses statuses = make_statuses({common_, empty_, empty_});
+  statuses[1].set_reserved_generation(common_.generation());
+  EXPECT_TRUE(choose_base(statuses));
 }
 
-TEST_F(JournalComparisonTest, TwoMembersOutvoteAnotherHistory) {
-  expect_base({add_generations(common_, 3, 2), current_, current_}, &current_);
+TEST_F(JournalComparisonTest, CodeOfAnyMemberConfirmsOneJournalOfOneConflict) {
+  const pb::JournalVersion fork = run_group(common_, 3);
+  MemberStatuses statuses = make_statuses({fork, current_, current_});
+  statuses[0].set_confirmation_code(compute_journal_code(statuses, 1));
+  statuses[1].set_confirmation_code(compute_journal_code(statuses, 2));
+  statuses[2].set_confirmation_code("00000000");
+  ASSERT_TRUE(choose_base(statuses));
+  EXPECT_EQ(choose_base(statuses)->epoch_id(), current_.epoch_id());
+
+  MemberStatuses contradicting = statuses;
+  contradicting[2].set_confirmation_code(compute_journal_code(statuses, 0));
+  EXPECT_FALSE(choose_base(contradicting));
+  *statuses[0].mutable_journal() = add_records(fork, 1);
+  EXPECT_FALSE(choose_base(statuses));
 }
 
-TEST_F(JournalComparisonTest, OneOldOrEmptyDiskIsNeverRefused) {
-  for (const int count : {0, 1, kMaxAncestorCount + 2}) {
-    const pb::JournalVersion previous = add_generations(common_, count);
-    const pb::JournalVersion newest = add_generations(previous, 1);
-    for (const pb::JournalVersion& old : {empty_, common_, previous}) {
-      expect_base({newest, old, newest}, &newest);
-      expect_base({newest, old, previous}, &newest);
-      expect_base({newest, old, empty_}, &newest, /*reserved_number=*/newest.generation());
-    }
-    expect_base({newest, empty_, empty_}, &newest);
+TEST_F(JournalComparisonTest, ConfirmationHoldsUntilTheAbandonedJournalIsReplaced) {
+  const pb::JournalVersion fork = run_group(common_);
+  MemberStatuses statuses = make_statuses({current_, fork, fork});
+  statuses[0].set_confirmation_code(compute_journal_code(statuses, 0));
+  pb::JournalVersion journal = run_group(choose_base(statuses).value());
+  EXPECT_FALSE(contains_journal(journal, fork));
+  EXPECT_FALSE(choose_base(make_statuses({journal, add_records(fork, 1), fork})));
+  journal = run_group(choose_base(make_statuses({fork, fork, journal})).value());
+  journal = run_group(choose_base(make_statuses({fork, journal, journal})).value());
+  EXPECT_TRUE(contains_journal(journal, current_));
+  journal = run_group(choose_base(make_statuses({journal, journal, journal})).value());
+  EXPECT_FALSE(choose_base(make_statuses({fork, journal, journal})));
+}
+
+TEST_F(JournalComparisonTest, LaggingJournalWithoutEpochsStaysContainedAfterTheUpgrade) {
+  const auto make_journal = [](uint64_t position) {
+    pb::JournalVersion journal;
+    for (uint64_t digest = 101; digest <= 100 + position; ++digest) journal.add_record_digests(digest);
+    journal.set_epoch_id(100 + position);
+    return add_records(journal, static_cast<int64_t>(position));
+  };
+  const auto base = choose_base(make_statuses({make_journal(3), make_journal(9), make_journal(5)}));
+  const pb::JournalVersion upgraded = run_group(base.value());
+  EXPECT_TRUE(choose_base(make_statuses({make_journal(3), upgraded, make_journal(5)})));
+}
+
+TEST_F(JournalComparisonTest, DescribesACommandForEachJournalThatNoLongerOneContains) {
+  const MemberStatuses statuses = make_statuses({common_, current_, run_single(common_, 1)});
+  const std::string text = describe_journal_choices(statuses, "handoff scheduler");
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const std::string command = "handoff scheduler --confirm-journal " + compute_journal_code(statuses, index);
+    EXPECT_EQ(text.find(command) != std::string::npos, index != 0) << text;
   }
+  EXPECT_NE(text.find("member 2 has generation=2 and journal_position=30, and 20 records in common with member 1"),
+            std::string::npos);
 }
 
-TEST_F(JournalComparisonTest, SingleSchedulerSupersedesTheGroupThatItEnded) {
-  pb::JournalVersion lagging = current_;
-  lagging.set_position(current_.position() - 1);
-  // The second number is that of a generation that the members have joined, and that has had no entry.
-  for (const uint64_t reserved_number : {current_.generation(), current_.generation() + 1}) {
-    const pb::JournalVersion single = end_group(current_, reserved_number);
-    const pb::JournalVersion regrouped = add_generations(single, 1);
-    expect_base({single, current_, lagging}, &single, reserved_number);
-    expect_base({single, common_, empty_}, &single);
-    expect_base({regrouped, current_, lagging}, &regrouped, reserved_number);
-    expect_base({regrouped, single, empty_}, &regrouped);
-    const pb::JournalVersion second_single = end_group(regrouped, regrouped.generation());
-    expect_base({second_single, single, regrouped}, &second_single);
-    expect_base({second_single, single, current_}, &second_single);
+// Builds a random tree of copies, cuts and starts, in which every record is unique.
+TEST_F(JournalComparisonTest, SharedRecordCountEqualsTheCommonPrefixOfRandomCopies) {
+  struct Copy {
+    pb::JournalVersion version;
+    std::vector<uint64_t> records;
+  };
+  std::mt19937_64 random(1);
+  std::vector<Copy> copies(1);
+  while (copies.size() < 300) {
+    Copy copy = copies[copies.size() - 1 - random() % std::min<size_t>(copies.size(), 5)];
+    copy.records.resize(copy.records.size() - random() % std::min<size_t>(copy.records.size() + 1, 3));
+    copy.version.set_position(copy.records.size());
+    if (random() % 4 != 0) copy.version = run_single(copy.version, static_cast<int64_t>(random() % 6));
+    while (copy.records.size() < copy.version.position()) copy.records.push_back(random());
+    copies.push_back(std::move(copy));
   }
-}
-
-TEST_F(JournalComparisonTest, RefusesALongerSingleSchedulerThatLacksARecordOfTheGroup) {
-  pb::JournalVersion continued = current_;
-  continued.set_position(current_.position() + 1);
-  for (const uint64_t reserved_number : {current_.generation(), current_.generation() + 1}) {
-    const pb::JournalVersion single = end_group(current_, reserved_number);
-    const pb::JournalVersion regrouped = add_generations(single, 1);
-    expect_base({single, continued, continued}, nullptr, reserved_number);
-    expect_base({single, continued, current_}, nullptr, reserved_number);
-    expect_base({single, continued, empty_}, nullptr, reserved_number);
-    expect_base({regrouped, continued, continued}, nullptr, reserved_number);
-    expect_base({regrouped, continued, regrouped}, &regrouped);
-  }
-}
-
-TEST_F(JournalComparisonTest, RefusesASingleSchedulerWhoseMemberHadNotFetchedTheLastGeneration) {
-  pb::JournalVersion single = end_group(common_, current_.generation());
-  single.set_position(current_.position() + 1);
-  expect_base({single, current_, current_}, nullptr);
-  expect_base({add_generations(single, 1), current_, current_}, nullptr);
-}
-
-TEST_F(JournalComparisonTest, RefusesDifferentJournalsOfTwoSingleSchedulers) {
-  pb::JournalVersion never_grouped;
-  never_grouped.set_position(5);
-  for (const pb::JournalVersion& single : {never_grouped, end_group(current_, current_.generation())}) {
-    expect_base({single, single, single}, &single);
-    pb::JournalVersion diverged = single;
-    diverged.set_content_digest(1);
-    expect_base({single, diverged, empty_}, nullptr);
-    diverged.set_position(single.position() + 1);
-    expect_base({single, diverged, empty_}, nullptr);
-    expect_base({single, diverged, diverged}, nullptr);
-  }
-}
-
-TEST_F(JournalComparisonTest, RefusesAFormerMemberThatContinuedPastItsSecondConversion) {
-  pb::JournalVersion single = end_group(current_, current_.generation());
-  const pb::JournalVersion regrouped = add_generations(single, 1);
-  single.set_position(single.position() + 1);
-  expect_base({regrouped, single, empty_}, nullptr);
-  expect_base({end_group(regrouped, regrouped.generation()), single, empty_}, nullptr);
-  expect_base({regrouped, single, regrouped}, &regrouped);
-}
-
-TEST_F(JournalComparisonTest, RefusesASingleSchedulerThatIsBehindTheGenerationThatItEnded) {
-  const pb::JournalVersion single = end_group(current_, current_.generation());
-  pb::JournalVersion continued = current_;
-  continued.set_position(single.position() + 1);
-  expect_base({single, continued, continued}, nullptr);
-  expect_base({single, continued, empty_}, nullptr);
-  // A member of an earlier generation may have records that were never acknowledged.
-  pb::JournalVersion earlier = common_;
-  earlier.set_position(single.position() + 1);
-  expect_base({single, earlier, current_}, &single);
-}
-
-// Release 0.4.0 stored no history, so the position at which the single scheduler began is unknown.
-TEST_F(JournalComparisonTest, SingleSchedulerWithoutAHistorySupersedesOnlyJournalsThatAreNotLonger) {
-  pb::JournalVersion single = end_group(current_, current_.generation());
-  single.clear_ancestors();
-  pb::JournalVersion member;
-  member.set_generation(current_.generation());
-  member.set_position(single.position());
-  expect_base({single, member, member}, &single);
-  member.set_position(single.position() + 1);
-  expect_base({single, member, member}, nullptr);
-}
-
-TEST_F(JournalComparisonTest, RefusesASingleSchedulerThatContinuedPastItsConversion) {
-  pb::JournalVersion single;
-  single.set_generation_id(99);
-  single.set_position(5);
-  const pb::JournalVersion group = add_generations(single, 1);
-  for (const uint64_t position : {single.position() + 1, group.position() + 1}) {
-    pb::JournalVersion diverged = single;
-    diverged.set_position(position);
-    expect_base({diverged, group, group}, nullptr);
-    expect_base({diverged, group, empty_}, nullptr);
-  }
-}
-
-TEST_F(JournalComparisonTest, BackupFromBeforeAConversionIsNeverRefused) {
-  pb::JournalVersion single;
-  single.set_generation_id(99);
-  single.set_position(5);
-  pb::JournalVersion backup = single;
-  backup.set_generation_id(98);
-  const pb::JournalVersion ended = end_group(add_generations(single, 1), 1);
-  for (const uint64_t position : {single.position() - 1, single.position()}) {
-    backup.set_position(position);
-    for (int count = 1; count <= kMaxAncestorCount + 2; ++count) {
-      for (const pb::JournalVersion& newest : {add_generations(single, count), add_generations(ended, count)}) {
-        expect_base({newest, backup, empty_}, &newest);
-      }
+  for (const Copy& copy : copies) {
+    for (const Copy& other : copies) {
+      ASSERT_EQ(count_shared_records(copy.version, other.version),
+                std::ranges::mismatch(copy.records, other.records).in1 - copy.records.begin());
     }
   }
-}
-
-TEST_F(JournalComparisonTest, OutdatedBackupYieldsToItsGroupButNotToAnotherSingleScheduler) {
-  pb::JournalVersion single;
-  single.set_generation_id(99);
-  single.set_position(5);
-  const pb::JournalVersion group = add_generations(single, 1);
-  for (const uint64_t position : {single.position() + 1, group.position() + 1}) {
-    pb::JournalVersion outdated = single;
-    outdated.set_position(position);
-    outdated.set_is_outdated(true);
-    expect_base({outdated, group, group}, &group);
-    expect_base({outdated, group, single}, &group);
-    expect_base({outdated, single, empty_}, nullptr);
-    expect_base({outdated, outdated, empty_}, &outdated);
-  }
-}
-
-TEST_F(JournalComparisonTest, ReservationOfAMemberWithAnotherHistoryConfirmsNothing) {
-  const pb::JournalVersion abandoned = add_generations(common_, 2, 2);
-  expect_base({abandoned, empty_, current_}, nullptr, /*reserved_number=*/abandoned.generation());
-  // This member has joined the next generation of its own history, whose base lacks its last record.
-  const pb::JournalVersion newest = add_generations(current_, 1);
-  pb::JournalVersion longer = current_;
-  longer.set_position(current_.position() + 1);
-  expect_base({newest, empty_, longer}, &newest, /*reserved_number=*/newest.generation());
 }
 
 }  // namespace

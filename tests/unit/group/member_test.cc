@@ -16,6 +16,7 @@ class MemberTest : public testing::Test, public MemberHost {
       status.set_incarnation(index);
       status.set_is_stalled(are_peers_stalled_);
       status.mutable_journal()->set_generation(1);
+      status.mutable_journal()->set_epoch_id(1);
       status.mutable_journal()->set_position(10 * index);
       for (const uint64_t incarnation : {seen_incarnation, 1UL, 2UL}) status.add_seen_incarnations(incarnation);
       status.mutable_seen_times_us()->Resize(kGroupSize, get_time() - age_us);

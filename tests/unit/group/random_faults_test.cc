@@ -38,15 +38,38 @@ class RandomFaults {
     const TimeUs mean_gap_us = world_.random.draw_log_uniform(500 * kMillisecond, 10 * kSecond);
     while (world_.events.get_time() < kFaultPeriodUs) {
       simulation_.run_for(world_.random.draw_exponential(mean_gap_us));
+      confirm_journal_if_needed();
       inject_fault();
     }
     simulation_.run_for(last_fault_end_us_ - world_.events.get_time());
+    confirm_journal_if_needed();
     simulation_.wait_for_recovery();
     simulation_.stop_members();
     simulation_.check_majority_on_disk();
   }
 
+  uint64_t get_confirmation_count() const { return confirmation_count_; }
+
  private:
+  // Acts as the operator, after checking by the records themselves that the members were right to wait.
+  void confirm_journal_if_needed() {
+    if (!simulation_.needs_confirmation()) return;
+    SIMULATION_EXPECT(damaged_member_, "the members wait for a confirmation although no disk is old or empty");
+    const std::vector<uint64_t> ids = simulation_.get_member(*damaged_member_).read_record_ids();
+    const size_t first = (*damaged_member_ + 1) % kGroupSize;
+    const size_t second = (*damaged_member_ + 2) % kGroupSize;
+    const std::vector<uint64_t> first_ids = simulation_.get_member(first).read_record_ids();
+    const std::vector<uint64_t> second_ids = simulation_.get_member(second).read_record_ids();
+    const bool is_first_longer = first_ids.size() > second_ids.size();
+    const std::vector<uint64_t>& longer_ids = is_first_longer ? first_ids : second_ids;
+    const auto [end, longer_end] = std::ranges::mismatch(ids, longer_ids);
+    const bool has_diverged = end != ids.end() && longer_end != longer_ids.end();
+    const bool has_single_survivor = ids.empty() + first_ids.empty() + second_ids.empty() == 2;
+    SIMULATION_EXPECT(has_diverged || has_single_survivor, "the members wait although one journal contains the others");
+    simulation_.confirm_journal(is_first_longer ? first : second);
+    ++confirmation_count_;
+  }
+
   void inject_fault() {
     Random& random = world_.random;
     const size_t index = random.draw_integer(0, kGroupSize - 1);
@@ -138,6 +161,7 @@ class RandomFaults {
   std::array<std::array<std::filesystem::path, kMaxBackupsPerMember>, kGroupSize> backups_;
   std::optional<size_t> damaged_member_;
   TimeUs last_fault_end_us_ = 0;
+  uint64_t confirmation_count_ = 0;
 };
 
 TEST(GroupSimulationTest, LosesNoAcknowledgedRecordAndAnswersUnderRandomFaults) {
@@ -148,17 +172,21 @@ TEST(GroupSimulationTest, LosesNoAcknowledgedRecordAndAnswersUnderRandomFaults) 
   if (seed_count > 1) set_log_level(LogLevel::kError);
   uint64_t term_count = 0;
   uint64_t generation_count = 0;
+  uint64_t confirmation_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     try {
       GroupSimulation simulation(seed);
-      RandomFaults(simulation).run();
+      RandomFaults faults(simulation);
+      faults.run();
+      confirmation_count += faults.get_confirmation_count();
       term_count += simulation.get_world().term_count;
       generation_count += simulation.get_world().generations.size();
     } catch (const Violation& violation) {
       ADD_FAILURE() << "seed=" << seed << ": " << violation.what();
     }
   }
-  fmt::print("seed_count={} term_count={} generation_count={}\n", seed_count, term_count, generation_count);
+  fmt::print("seed_count={} term_count={} generation_count={} confirmation_count={}\n", seed_count, term_count,
+             generation_count, confirmation_count);
   EXPECT_GT(term_count, seed_count);
 }
 

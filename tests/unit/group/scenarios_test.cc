@@ -30,7 +30,7 @@ class GroupScenarioTest : public testing::TestWithParam<uint64_t> {
   GroupSimulation simulation_{GetParam()};
 };
 
-TEST_P(GroupScenarioTest, DiskFromAnInterruptedFoundingDoesNotOutrankLaterRecords) {
+TEST_P(GroupScenarioTest, DiskFromAnInterruptedFoundingNeedsOneConfirmation) {
   simulation_.wait_for_recovery();
   for (const size_t index : {1, 2}) simulation_.get_member(index).hang_disk(60 * kSecond);
   simulation_.run_for(30 * kSecond);
@@ -54,7 +54,51 @@ TEST_P(GroupScenarioTest, DiskFromAnInterruptedFoundingDoesNotOutrankLaterRecord
 
   simulation_.restore_disk(0, backup);
   simulation_.start_members();
+  simulation_.run_for(20 * kSecond);
+  ASSERT_TRUE(simulation_.needs_confirmation());
+
+  // The confirmation outlasts a power cut that precedes the replacement of the old disk's journal.
+  const pb::JournalVersion confirmed = get_version(1);
+  simulation_.get_member(0).hang_disk(60 * kSecond);
+  simulation_.confirm_journal(1);
+  ASSERT_TRUE(simulation_.run_until([&] { return get_version(1).position() > confirmed.position(); }, 20 * kSecond));
+  simulation_.get_member(0).stop_process(/*loses_queued_writes=*/true);
+  simulation_.stop_members();
+  simulation_.get_member(0).hang_disk(0);
+  simulation_.start_members();
+  ASSERT_EQ(get_version(0).position(), unacknowledged.position());
   simulation_.wait_for_recovery();
+}
+
+TEST_P(GroupScenarioTest, SingleSurvivorNeedsAConfirmation) {
+  wait_for_all_members();
+  simulation_.stop_members();
+  const size_t survivor = simulation_.has_acknowledged_records(simulation_.get_member(0)) ? 0 : 1;
+  for (const size_t offset : {1, 2}) simulation_.restore_disk((survivor + offset) % kGroupSize, {});
+  simulation_.start_members();
+  simulation_.run_for(20 * kSecond);
+  ASSERT_TRUE(simulation_.needs_confirmation());
+  simulation_.confirm_journal(survivor);
+  simulation_.wait_for_recovery();
+}
+
+TEST_P(GroupScenarioTest, BackupFromManyGenerationsAgoNeedsNoConfirmation) {
+  simulation_.wait_for_recovery();
+  simulation_.stop_members();
+  const std::filesystem::path backup = simulation_.back_up_disk(0);
+  for (int count = 0; count < 20; ++count) {
+    simulation_.start_members();
+    simulation_.wait_for_recovery();
+    simulation_.stop_members();
+  }
+  simulation_.restore_disk(0, backup);
+  simulation_.start_members();
+  wait_for_all_members();
+  for (const auto& entry : std::filesystem::directory_iterator(simulation_.get_member(0).get_directory())) {
+    EXPECT_FALSE(entry.path().filename().string().starts_with("journal-replaced-"));
+  }
+  const pb::MemberStatus status = simulation_.get_member(0).get_status();
+  EXPECT_EQ(status.journal().earlier_epochs_size() + status.generation().base().earlier_epochs_size(), 0);
 }
 
 TEST_P(GroupScenarioTest, PausedFollowerStaysInItsGenerationWhenTheOtherHasCrashed) {

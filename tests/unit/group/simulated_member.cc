@@ -20,7 +20,7 @@ SharedBytes make_graph(const std::string& token) {
 SimulatedMember::SimulatedMember(GroupWorld& world, size_t index, std::filesystem::path directory)
     : world_(world), index_(index), directory_(std::move(directory)) {}
 
-void SimulatedMember::start_process() {
+void SimulatedMember::start_process(std::string confirmation_code) {
   if (is_alive()) return;
   process_ = std::make_shared<Process>(world_.events);
   scheduler_thread_ = std::make_shared<Process>(world_.events);
@@ -28,7 +28,7 @@ void SimulatedMember::start_process() {
   expect_ok(copy.status());
   copy_ = *std::move(copy);
   read_directory();
-  member_.reset(new Member(index_, copy_->get_state(), *this));
+  member_.reset(new Member(index_, copy_->get_state(), *this, "", {.code = std::move(confirmation_code)}));
   process_->schedule_periodic_action(Member::kTickIntervalUs, [this, last_tick_us = get_time()]() mutable {
     // After a pause, the buffered messages may be handled before the first tick.
     const bool was_paused = get_time() - std::exchange(last_tick_us, get_time()) > Member::kTickIntervalUs;

@@ -31,7 +31,8 @@ class SimulatedMember final : private MemberHost {
  public:
   SimulatedMember(GroupWorld& world, size_t index, std::filesystem::path directory);
 
-  void start_process();
+  // `confirmation_code` is the value of --confirm-journal.
+  void start_process(std::string confirmation_code = "");
   // A random prefix of the queued writes reaches the disk, unless `loses_queued_writes`.
   void stop_process(bool loses_queued_writes = false);
   void pause_process(TimeUs duration_us);
@@ -48,6 +49,7 @@ class SimulatedMember final : private MemberHost {
   bool is_healthy() const;
   // Requires is_alive().
   pb::MemberStatus get_status() const { return member_->get_status(); }
+  uint64_t get_generation_id() const { return member_->get_generation_id(); }
   const std::filesystem::path& get_directory() const { return directory_; }
   // Returns the ids of the records on disk, and checks that each graph that they need is there.
   std::vector<uint64_t> read_record_ids() const { return read_directory().record_ids; }
