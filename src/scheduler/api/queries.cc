@@ -24,7 +24,7 @@ const char* get_task_state(const Job& job, TaskIndex task) {
 }
 
 const char* get_object_state(const CoreView& core, const Job& job, ObjectIndex object) {
-  if (job.objects[object].present_count > 0) return "stored";
+  if (job.has_copy(object)) return "stored";
   if (job.is_skipped(job.graph->get_producer(object)) && job.objects[object].reference_count > 0) return "pending";
   // After a restart, a worker may yet report it.
   if (job.get_object_row(object).attempt == 0 || core.get_awaited_worker_count() > 0) return "pending";
@@ -53,7 +53,8 @@ void describe_object(const CoreView& core, const Job& job, ObjectIndex object, p
     const WorkerEntry& worker = core.get_worker(holder);
     if (worker.has_present_replica(make_key(job.get_id(), object))) status->add_holders(worker.get_name());
   }
-  if (job.is_pending_result(object)) status->add_needed_by("(collector)");
+  if (job.has_stored_copy(object)) status->set_stored_url(get_stored_url(job, object));
+  if (job.is_pending_result(object)) status->add_needed_by(job.exports_results() ? "(export)" : "(collector)");
   for (const TaskIndex consumer : job.graph->get_consumers(object)) {
     if (status->needed_by_size() == kMaxListedCount) break;
     if (is_open(job.get_row(consumer).state)) status->add_needed_by(job.graph->get_task_name(consumer));

@@ -146,6 +146,7 @@ pb::JobStatus build_job_status(const Core& core, const Job& job) {
     add_notes(core.get_view(), core.get_policy(), job, &status);
     core.get_policy().add_etas(job, &status);
   }
+  for (std::string& note : core.get_view().list_storage_notes(job)) status.add_notes(std::move(note));
   return status;
 }
 

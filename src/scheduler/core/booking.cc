@@ -103,6 +103,7 @@ void add_task(Job& job, TaskIndex task, int sign) {
 Booking get_due_booking(const Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.reference_count == 0 && (entry.hold_count == 0 || job.can_recompute(object))) return Booking::kNone;
+  if (job.is_stored_durably(object)) return Booking::kNone;  // Its replicas yield their space to anything else.
   if (!entry.holders.empty()) return Booking::kStored;
   return job.is_upload(job.graph->get_producer(object)) ? Booking::kAwaitedUpload : Booking::kNone;
 }
@@ -415,7 +416,9 @@ void revise_order(State& state, Job& job) {
 }
 
 bool is_booking_consistent(const Job& job) {
-  Job expected = {.journaled = {.tasks = job.journaled.tasks, .objects = job.journaled.objects},
+  Job expected = {.journaled = {.tasks = job.journaled.tasks,
+                                .objects = job.journaled.objects,
+                                .store_urls = job.journaled.store_urls},
                   .graph = job.graph,
                   .plan = job.plan,
                   .tasks = job.tasks,

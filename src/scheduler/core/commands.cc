@@ -3,6 +3,7 @@
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/third_copies.h"
 
@@ -65,9 +66,13 @@ bool Commands::start_fetch(Key object, WorkerIndex worker_index, WorkerIndex sou
   Job* job = find_object_job(object);
   WorkerEntry* worker = find_worker(worker_index);
   const WorkerEntry* source = find_worker(source_index);
-  if (job == nullptr || worker == nullptr || source == nullptr || !state_.is_usable(*worker)) return false;
+  if (job == nullptr || worker == nullptr || !state_.is_usable(*worker)) return false;
   const Object& entry = job->objects[get_index(object)];
-  if (entry.present_count == 0 || !entry.is_needed() || !can_download(state_, object, *worker, *source)) return false;
+  const bool has_source =
+      source_index == kStoreSource
+          ? can_download_stored_copy(state_, *job, get_index(object), *worker)
+          : source != nullptr && entry.present_count > 0 && can_download(state_, object, *worker, *source);
+  if (!has_source || !entry.is_needed()) return false;
   if (const Download* download = worker->find_download(object)) {
     if (download->source == kClientSource || download->source == source_index) return false;
     if (download->source != kNone) {

@@ -28,7 +28,8 @@ class Commands {
   Refusal assign_task(Key task, WorkerIndex worker);
   // Makes an assigned task pending again, unless its command has started by the time that the worker hears of it.
   bool retract_task(Key task);
-  // Starts a download, or gives one another source. A copy that is not durable costs no sync.
+  // Starts a download, or gives one another source, which may be kStoreSource. A copy that is not durable costs no
+  // sync.
   bool start_fetch(Key object, WorkerIndex worker, WorkerIndex source, bool is_durable);
   // Measures the rate from `source` to `worker`. The result is a Change, unless the worker loses its connection.
   bool start_probe(WorkerIndex worker, WorkerIndex source, uint64_t size_bytes, TimeUs max_duration_us);

@@ -8,6 +8,7 @@
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/usage.h"
 
@@ -72,6 +73,7 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
     totals.set_bytes_written(totals.bytes_written() + content.size_bytes);
     if (row.attempt != 0 && row.get_content() == content) continue;
     delete_all_replicas(state, job, output, DeleteReason::kSuperseded);
+    invalidate_stored_copies(state, job, output);
     if (job.get_row(task).has_committed()) changed_outputs->push_back(output);
     row = {content.size_bytes, content.checksum, content.modified_at_ns, report.id().attempt(), content.is_directory};
   }
@@ -258,7 +260,7 @@ void mark_saved(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.get_row(task);
   row.state = TaskState::kDone;
   const auto has_single_copy = [&](ObjectIndex output) {
-    return job.is_never_output(output) && needs_durable_copies(state, job, output) &&
+    return job.is_never_output(output) && needs_durable_copies(state, job, output) && !job.is_stored_durably(output) &&
            count_durable_copies(state, job, output, [](const WorkerEntry&) { return true; }) < 2;
   };
   if (state.live_workers.size() > 1 && std::ranges::any_of(job.get_outputs(task), has_single_copy))

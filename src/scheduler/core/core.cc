@@ -18,6 +18,8 @@
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/sessions.h"
 #include "scheduler/core/stall.h"
+#include "scheduler/core/storage_orders.h"
+#include "scheduler/core/store_cleanup.h"
 #include "scheduler/core/takeover.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/uploads.h"
@@ -60,6 +62,8 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
     }
     case pb::WorkerMessage::kEnvironmentChanged:
       return change_environment(state, worker, message.environment_changed());
+    case pb::WorkerMessage::kStorageFinished:
+      return handle_storage_finished(state, worker, message.storage_finished());
     case pb::WorkerMessage::kDigestResult:
       return handle_digest_result(state, worker, message.digest_result());
     case pb::WorkerMessage::kDrainRequest:
@@ -116,6 +120,7 @@ absl::Status Core::start(uint64_t new_cluster_id, const GraphLoader& load_graph)
   restore_sessions(state_);
   restore_absences(state_);
   restore_health(state_);
+  restore_store_cleanup(state_);
   return absl::OkStatus();
 }
 
@@ -153,6 +158,7 @@ void Core::handle_slow_tick() {
   review_retained_objects(state_);
   expire_missing_objects(state_);
   expire_held_jobs(state_);
+  schedule_storage_retries(state_);
   check_drains(state_);
   for (const JobId id : std::vector(state_.uploading_jobs.begin(), state_.uploading_jobs.end())) {
     check_submitter(state_, *state_.find_live_job(id));
@@ -264,8 +270,10 @@ void Core::notify_policy() {
 
 absl::btree_set<JobId> Core::finish_turn() {
   process_object_worklists(state_);
+  process_storage_queues(state_);
   absl::btree_set<JobId> changed_jobs = std::exchange(state_.worklists.changed_jobs, {});
   end_completed_jobs(state_, changed_jobs);
+  send_store_deletes(state_);
   rebuild_profiles(state_);
   for (const JobId id : changed_jobs) {
     if (Job* job = state_.find_live_job(id)) review_output_copies(state_, *job);
@@ -286,7 +294,7 @@ Effects Core::take_effects() {
   Effects effects = state_.outbox.take_effects();
   effects.has_starving_workers = turn_result_.has_idle_workers;
   effects.has_deferred_work = turn_result_.has_deferred_work || !lists.underreplicated_objects.empty() ||
-                              !state_.admission.rebuilding_profiles.empty() ||
+                              !state_.admission.rebuilding_profiles.empty() || !state_.storage.due_queues.empty() ||
                               (has_listed_work && !state_.is_in_grace_period());
   return effects;
 }

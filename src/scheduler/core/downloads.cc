@@ -5,6 +5,7 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/stored_copies.h"
 
 namespace handoff {
 namespace {
@@ -27,8 +28,8 @@ void handle_new_copy(State& state, Job& job, ObjectIndex object, const WorkerEnt
   const Key key = job.get_key(object);
   // The usual cache copy has a durable source, and its object needs nothing more.
   const WorkerEntry& first_holder = state.get_worker(job.objects[object].holders.front());
-  const bool is_replicated = job.can_recompute(object) && !job.replicates_outputs() &&
-                             state.is_safe_holder(first_holder) &&
+  const bool is_replicated = job.can_recompute(object) && !job.storage.writes.contains({StorageKind::kCopy, object}) &&
+                             !job.replicates_outputs() && state.is_safe_holder(first_holder) &&
                              first_holder.get_replica_state(key) == ReplicaState::kDurable;
   if (!is_replicated) state.worklists.underreplicated_objects.push_back(key);
   if (worker.get_replica_state(key) != ReplicaState::kDurable) return;
@@ -129,6 +130,8 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const Key key = get_key(message.id());
   const bool has_advanced =
       std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
+  if (download->source == kStoreSource)
+    return notify_transfer(state, Change::kDownloadAdvanced, key, worker, *download);
   if (download->source != kClientSource) {
     WorkerEntry& source = state.get_worker(download->source);
     // After a failure between the two, the bytes may be corrupt again.
@@ -153,7 +156,9 @@ void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFin
   const ObjectIndex object = get_index(key);
   const uint64_t size_bytes = download->received_bytes = job.get_size(object);
   if (job.is_upload(job.graph->get_producer(object))) job.uploads.last_progress_at = state.now;
-  if (download->source != kClientSource) {
+  if (download->source == kStoreSource) {
+    record_stored_download(state, job, object, worker);
+  } else if (download->source != kClientSource) {
     pb::JobTotals& totals = state.change_totals(job);
     totals.set_bytes_transferred(totals.bytes_transferred() + size_bytes);
     ++state.metrics.transfer_count;
@@ -189,6 +194,7 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
     }
     return;
   }
+  if (download->source == kStoreSource) return handle_stored_download_failure(state, job, worker, message);
   WorkerEntry& source = state.get_worker(download->source);
   if (source.record.worker_id() != message.source_worker_id()) return;
   if (!is_interrupted) {

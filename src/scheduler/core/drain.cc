@@ -6,6 +6,7 @@
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/sessions.h"
+#include "scheduler/core/store_cleanup.h"
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
@@ -43,6 +44,11 @@ DepartureEffect get_worst_departure_effect(const State& state, const WorkerEntry
     if (effect == DepartureEffect::kMissingCopy) break;
   }
   return effect;
+}
+
+// A Shutdown would cancel the worker's orders, and it may be the last worker that could clean up a store.
+bool has_storage_work(const State& state, const WorkerEntry& worker) {
+  return !worker.storage.orders.empty() || has_untried_store_deletes(state);
 }
 
 // A drain may end at its timeout, so last copies come first, and irreplaceable objects before the others.
@@ -95,7 +101,9 @@ void check_drain(State& state, WorkerEntry& worker) {
       revoke_attempt(state, state.get_job(key), get_index(key));
     }
   }
-  if (!worker.attempts.empty() || state.may_have_unprocessed_loss() || state.stall.is_last_resort) return;
+  if (!worker.attempts.empty() || state.may_have_unprocessed_loss() || state.stall.is_last_resort ||
+      has_storage_work(state, worker))
+    return;
   const DepartureEffect effect = get_worst_departure_effect(state, worker);
   if (effect == DepartureEffect::kMissingCopy) {
     if (worker.outgoing.transfer_count == 0) queue_replicas(state, worker);
@@ -108,7 +116,7 @@ void check_drain(State& state, WorkerEntry& worker) {
 // A worker past its --idle-timeout stays active while its replicas are copied, so it can still take those of a peer.
 void check_idle_worker(State& state, WorkerEntry& worker) {
   if (!worker.attempts.empty() || worker.incoming.transfer_count > 0 || state.stall.is_last_resort ||
-      state.may_have_unprocessed_loss())
+      state.may_have_unprocessed_loss() || has_storage_work(state, worker))
     return;
   bool can_leave = true;
   for (const Key key : worker.list_replicas()) {

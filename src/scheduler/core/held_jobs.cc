@@ -18,7 +18,7 @@ void close_task(State& state, Job& job, TaskIndex task) {
   // The outputs of rerun=never are synced, and the held job makes their second copies.
   const auto is_stored = [&](ObjectIndex output) {
     const Object& entry = job.objects[output];
-    return entry.present_count + entry.silent_count > 0 || !entry.is_needed() || state.is_in_grace_period();
+    return job.has_copy(output) || entry.silent_count > 0 || !entry.is_needed() || state.is_in_grace_period();
   };
   if (job.get_row(task).state == TaskState::kSaving && !job.can_rerun(task) &&
       std::ranges::all_of(job.get_outputs(task), is_stored)) {

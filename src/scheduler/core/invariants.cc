@@ -26,9 +26,9 @@ absl::Status check_objects(const State& state, const Job& job, const Job& expect
     HANDOFF_REQUIRE(entry.reference_count == expected.objects[object].reference_count, "object={}", object);
     // Holds are released from a worklist, so they may lag.
     HANDOFF_REQUIRE(entry.hold_count >= expected.objects[object].hold_count, "object={}", object);
-    HANDOFF_REQUIRE(
-        entry.is_available == (present_count > 0 && job.get_row(producer).has_committed() && job.is_current(producer)),
-        "object={}", object);
+    HANDOFF_REQUIRE(entry.is_available ==
+                        (job.has_copy(object) && job.get_row(producer).has_committed() && job.is_current(producer)),
+                    "object={}", object);
   }
   return absl::OkStatus();
 }
@@ -63,6 +63,9 @@ absl::Status check_job(const State& state, const Job& job) {
                       (!job.is_held() || job.counts.open_task_count + job.counts.pending_result_count == 0),
                   "is_held={} open_task_count={}", job.is_held(), job.counts.open_task_count);
   HANDOFF_RETURN_IF_ERROR(check_needed_objects(state, job));
+  uint64_t bytes_in_store = 0;
+  for (const auto& [object, url] : job.journaled.store_urls) bytes_in_store += job.get_size(object);
+  HANDOFF_REQUIRE(job.storage.bytes_in_store == bytes_in_store, "bytes_in_store={}", job.storage.bytes_in_store);
   HANDOFF_REQUIRE(is_booking_consistent(job), "held_bytes={}", job.booking.held_bytes);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     const Task& entry = job.tasks[task];
@@ -116,6 +119,7 @@ absl::Status check_invariants(const State& state) {
   for (const auto& worker : state.workers) {
     HANDOFF_RETURN_IF_ERROR(check_worker(state, *worker));
     activity_count += worker->attempts.size() + worker->incoming.transfer_count + worker->syncing_count;
+    for (const auto& [id, order] : worker->storage.orders) activity_count += order.kind == StorageKind::kDelete ? 0 : 1;
   }
   HANDOFF_REQUIRE(state.activity_count == activity_count, "activity_count={}", state.activity_count);
   return absl::OkStatus();

@@ -14,6 +14,7 @@
 #include "scheduler/core/effects.h"
 #include "scheduler/core/journaled_job.h"
 #include "scheduler/core/prefix_peak_tree.h"
+#include "scheduler/core/storage_state.h"
 #include "scheduler/core/worker_entry.h"
 
 namespace handoff {
@@ -170,6 +171,7 @@ struct Job {
   DiskBooking booking;
   SpaceWait space_wait;
   JobUploads uploads;
+  JobStorage storage;
   std::vector<uint32_t> replica_counts;              // By worker index; grown on demand.
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
   ConnectionId digest_connection = 0;                // The collector that `is_digest_sent` refers to.
@@ -282,9 +284,22 @@ struct Job {
   }
   // Whether the task's outputs, if committed, descend from current bytes only.
   bool is_current(TaskIndex task) const { return !get_row(task).is_stale && !tasks[task].has_stale_ancestor; }
-  bool is_lost(ObjectIndex object) const {
-    return objects[object].reference_count > 0 && objects[object].present_count == 0;
+  bool has_store() const { return !graph->get_store_url().empty(); }
+  // Whether workers write the results to a URL, in place of a collector.
+  bool exports_results() const { return !graph->get_results_url().empty(); }
+  // Whether `task` stands for results that a resume has kept at that URL. No client uploads them.
+  bool has_kept_exports(TaskIndex task) const { return exports_results() && is_skipped(task); }
+  bool is_in_store(ObjectIndex object) const { return journaled.store_urls.contains(object); }
+  // Whether a worker can download the object from a URL.
+  bool has_stored_copy(ObjectIndex object) const { return get_object_row(object).is_exported || is_in_store(object); }
+  // Whether the stored copy is the only copy that the object needs. Users move and edit their results, so an exported
+  // one does not protect what cannot be recomputed.
+  bool is_stored_durably(ObjectIndex object) const {
+    return is_in_store(object) || (get_object_row(object).is_exported && can_recompute(object));
   }
+  // Whether the object has a stored copy, or a complete replica on a worker that is not silent.
+  bool has_copy(ObjectIndex object) const { return objects[object].present_count > 0 || has_stored_copy(object); }
+  bool is_lost(ObjectIndex object) const { return objects[object].reference_count > 0 && !has_copy(object); }
 };
 
 // Adds the row of `task` to the job's counts (sign = 1) or removes it (sign = -1).

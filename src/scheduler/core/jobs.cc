@@ -13,6 +13,8 @@
 #include "scheduler/core/missing_objects.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
+#include "scheduler/core/store_cleanup.h"
+#include "scheduler/core/stored_copies.h"
 #include "scheduler/core/takeover.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/uploads.h"
@@ -32,12 +34,15 @@ constexpr uint32_t kMaxArrayCount = 100;
 void derive_upload_rows(Job& job) {
   for (TaskIndex task = 0; task < job.journaled.tasks.size(); ++task) {
     if (!job.is_upload(task) || job.get_row(task).state != TaskState::kPending) continue;
-    job.journaled.tasks[task] = {.attempt_count = 1, .committed_attempt = 1, .state = TaskState::kSaving};
+    job.journaled.tasks[task] = {.attempt_count = 1,
+                                 .committed_attempt = 1,
+                                 .state = job.has_kept_exports(task) ? TaskState::kDone : TaskState::kSaving};
     for (const ObjectIndex output : job.get_outputs(task)) {
       if (job.graph->get_consumers(output).empty()) continue;
       const ObjectContent content = job.graph->get_upload_content(output);
       job.journaled.objects.get_mutable(output) = {content.size_bytes, content.checksum, content.modified_at_ns, 1,
                                                    content.is_directory};
+      job.journaled.objects.get_mutable(output).is_exported = job.has_kept_exports(task);
     }
   }
 }
@@ -57,7 +62,7 @@ void derive_job(Job& job) {
 std::vector<ObjectIndex> list_unsaved_uploads(const Job& job) {
   std::vector<ObjectIndex> objects;
   for (const UploadRecord& upload : job.graph->get_uploads()) {
-    if (job.objects[upload.object].is_needed()) objects.push_back(upload.object);
+    if (job.objects[upload.object].is_needed() && !job.has_stored_copy(upload.object)) objects.push_back(upload.object);
   }
   return objects;
 }
@@ -98,6 +103,7 @@ void activate_job(State& state, Job& job) {
   if (!job.totals.missing_objects().empty()) state.jobs_with_waits.insert(id);
   state.worklists.changed_jobs.insert(id);
   state.notify_change({Change::kJobStarted, job.get_key(0)});
+  activate_stored_copies(state, job);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     restore_retry_delay(state, job, task);
     restore_failure_history(state, job, task);
@@ -299,6 +305,12 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   status.set_bytes_transferred(job.totals.bytes_transferred());
   status.set_peak_bytes_stored(job.totals.peak_bytes_stored());
   status.set_bytes_stored(job.bytes_stored);
+  status.set_store_url(job.graph->get_store_url());
+  status.set_results_url(job.graph->get_results_url());
+  status.set_bytes_imported(job.totals.bytes_imported());
+  status.set_bytes_exported(job.totals.bytes_exported());
+  status.set_bytes_spilled(job.totals.bytes_spilled());
+  status.set_bytes_in_store(job.storage.bytes_in_store);
   status.set_task_seconds(to_seconds(static_cast<TimeUs>(job.totals.task_time_us())));
   status.set_rerun_seconds(to_seconds(static_cast<TimeUs>(job.totals.rerun_time_us())));
   status.set_result_count(job.counts.result_count);
@@ -332,6 +344,7 @@ void end_job(State& state, Job& job, const char* final_state) {
   status.set_state(final_state);
   summarize_uploads(job, /*is_ending=*/true, &status);
   status.set_bytes_stored(0);
+  status.set_bytes_in_store(0);
   if (status.state() == "failed" && !job.is_held()) {
     status.add_notes(
         "the outputs that are not results were deleted; with hold_on_failure = \"24h\" in the job, a cluster keeps "
@@ -353,6 +366,7 @@ void end_job(State& state, Job& job, const char* final_state) {
     state.outbox.add_message(worker)->mutable_drop_job()->set_job(id);
   }
   forget_job_replicas(state, job);
+  delete_store_prefixes(state, id);
   forget_retry_delays(state, job);
   book_job(state, job, -1);
   state.admission.started_jobs.erase({job.booking.listed_need_bytes, id});

@@ -63,6 +63,8 @@ JobId get_record_job(const pb::JournalRecord& record) {
       return record.environment().job();
     case pb::JournalRecord::kTakeover:
       return record.takeover().job();
+    case pb::JournalRecord::kStoredCopy:
+      return record.stored_copy().job();
     case pb::JournalRecord::kJobEnded:
       return record.job_ended().id();
     case pb::JournalRecord::kGraphReleased:
@@ -77,6 +79,7 @@ void apply_job_end(State& state, std::shared_ptr<Job>& job, const pb::JobStatus&
   auto ended = std::make_shared<Job>(Job{.journaled = std::move(job->journaled), .graph = job->graph});
   ended->journaled.final_status = status;
   job->journaled.objects = std::exchange(ended->journaled.objects, {});
+  job->journaled.store_urls = std::exchange(ended->journaled.store_urls, {});
   job->journaled.takeover = std::exchange(ended->journaled.takeover, {});
   job->journaled.adopted_objects = std::exchange(ended->journaled.adopted_objects, {});
   state.live_jobs.erase(status.id());
@@ -92,6 +95,21 @@ void apply_graph_release(State& state, std::shared_ptr<Job>& job) {
   state.free_in_background(std::exchange(job, std::move(released)));
 }
 
+void inherit_store_prefixes(State& state, JobId job, JobId held_job) {
+  for (const std::string& url : state.storage.list_prefixes(held_job)) {
+    state.storage.prefixes.erase({held_job, url});
+    state.storage.prefixes.emplace(job, url);
+  }
+}
+
+void apply_store_prefix(State& state, const pb::StorePrefixRecord& record) {
+  if (record.is_deleted()) {
+    state.storage.prefixes.erase({record.job(), record.url()});
+  } else {
+    state.storage.prefixes.emplace(record.job(), record.url());
+  }
+}
+
 bool apply_job_record(State& state, const pb::JournalRecord& record) {
   const auto entry = state.jobs.find(get_record_job(record));
   if (entry == state.jobs.end()) return false;
@@ -105,6 +123,8 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       job.objects.get_mutable(record.delivery().object()).delivery =
           static_cast<Delivery>(record.delivery().delivery());
       return true;
+    case pb::JournalRecord::kStoredCopy:
+      return job.apply_stored_copy(record.stored_copy());
     case pb::JournalRecord::kTotals:
       job.totals = record.totals();
       return true;
@@ -113,6 +133,7 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       return true;
     case pb::JournalRecord::kTakeover:
       job.takeover = record.takeover();
+      inherit_store_prefixes(state, job.id, job.takeover.held_job());
       job.adopted_objects = {job.takeover.objects().begin(), job.takeover.objects().end()};
       return job.takeover.objects_size() == job.takeover.held_objects_size() &&
              std::ranges::all_of(job.takeover.objects(),
@@ -204,6 +225,9 @@ bool apply_record(State& state, const pb::JournalRecord& record, std::shared_ptr
       return true;
     case pb::JournalRecord::kRemovedJobs:
       return apply_removed_jobs(state, record.removed_jobs());
+    case pb::JournalRecord::kStorePrefix:
+      apply_store_prefix(state, record.store_prefix());
+      return true;
     case pb::JournalRecord::kLog:
       state.logs.add_record(record.log());
       return true;
@@ -220,6 +244,11 @@ void encode_job(const Job& job, std::string* snapshot) {
   constexpr int kRecordsPerChunk = 1024;
   const JournaledJob& journaled = job.journaled;
   pb::JournalBatch batch;
+  const auto append_full_chunk = [&] {
+    if (batch.records_size() < kRecordsPerChunk) return;
+    append_batch(batch, snapshot);
+    batch.Clear();
+  };
   journaled.encode_job(batch.add_records()->mutable_job());
   for (TaskIndex task = 0; task < journaled.tasks.size(); ++task) {
     const TaskRow& row = journaled.tasks[task];
@@ -230,9 +259,15 @@ void encode_job(const Job& job, std::string* snapshot) {
       record->set_first_output(job.graph->get_first_output(task));
       for (const ObjectIndex output : job.get_outputs(task)) encode_object_row(journaled.objects[output], record);
     }
-    if (batch.records_size() < kRecordsPerChunk) continue;
-    append_batch(batch, snapshot);
-    batch.Clear();
+    append_full_chunk();
+  }
+  for (const auto& [object, url] : journaled.store_urls) {
+    pb::StoredCopyRecord* record = batch.add_records()->mutable_stored_copy();
+    record->set_job(journaled.id);
+    record->set_object(object);
+    record->set_url(url);
+    record->set_is_exported(journaled.objects[object].is_exported);
+    append_full_chunk();
   }
   pb::JobTotals* totals = batch.add_records()->mutable_totals();
   *totals = journaled.totals;
@@ -363,6 +398,11 @@ std::function<std::string()> copy_snapshot(State& state) {
   auto header = std::make_shared<pb::JournalBatch>();
   *header->add_records()->mutable_cluster() = state.cluster;
   for (const auto& worker : state.workers) *header->add_records()->mutable_worker() = worker->record;
+  for (const auto& [job, url] : state.storage.prefixes) {
+    pb::StorePrefixRecord* record = header->add_records()->mutable_store_prefix();
+    record->set_job(job);
+    record->set_url(url);
+  }
   auto jobs = std::make_shared<std::vector<std::shared_ptr<const Job>>>();
   for (const JobId id : state.ended_jobs) jobs->push_back(state.jobs.at(id));
   for (const Job* job : state.list_live_jobs()) {

@@ -83,6 +83,7 @@ void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskReco
   record->set_peak_memory_bytes(row.peak_memory_bytes);
   record->set_output_bytes(row.output_bytes);
   record->set_min_disk_bytes(row.min_disk_bytes);
+  record->set_has_receipt(row.has_receipt);
 }
 
 void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
@@ -91,7 +92,8 @@ void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
   record->add_output_checksums(row.checksum.high);
   record->add_output_times_ns(row.modified_at_ns);
   record->add_output_attempts(row.attempt);
-  record->add_output_flags(static_cast<uint32_t>(row.delivery) << 1 | (row.is_directory ? 1 : 0));
+  record->add_output_flags((row.is_exported ? 8 : 0) | static_cast<uint32_t>(row.delivery) << 1 |
+                           (row.is_directory ? 1 : 0));
 }
 
 bool JournaledJob::apply_task(const pb::TaskRecord& record) {
@@ -117,6 +119,7 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
                           .is_stale = record.is_stale(),
                           .is_revoked = record.is_revoked(),
                           .memory_step = static_cast<uint16_t>(record.memory_step()),
+                          .has_receipt = record.has_receipt(),
                           .cpu_time_us = record.cpu_time_us(),
                           .peak_memory_bytes = record.peak_memory_bytes(),
                           .output_bytes = record.output_bytes(),
@@ -128,7 +131,19 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
         .modified_at_ns = index < record.output_times_ns_size() ? record.output_times_ns(index) : 0,
         .attempt = record.output_attempts(index),
         .is_directory = (record.output_flags(index) & 1) != 0,
-        .delivery = static_cast<Delivery>(record.output_flags(index) >> 1)};
+        .delivery = static_cast<Delivery>(record.output_flags(index) >> 1 & 3),
+        .is_exported = (record.output_flags(index) & 8) != 0};
+  }
+  return true;
+}
+
+bool JournaledJob::apply_stored_copy(const pb::StoredCopyRecord& record) {
+  if (record.object() >= objects.size()) return false;
+  objects.get_mutable(record.object()).is_exported = record.is_exported();
+  if (record.url().empty()) {
+    store_urls.erase(record.object());
+  } else {
+    store_urls[record.object()] = record.url();
   }
   return true;
 }

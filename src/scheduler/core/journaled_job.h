@@ -1,6 +1,7 @@
 // The journaled state of one job. Everything else about the job is derived from it.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
@@ -51,6 +52,7 @@ struct TaskRow {
   bool is_revoked = false;  // The current attempt must not commit.
   // These and `run_time_ms` are of the committed attempt, or else of the last failed one.
   uint16_t memory_step = 0;  // Its `next_memory_step` at its start.
+  bool has_receipt = false;  // As in pb::TaskRecord.
   uint64_t cpu_time_us = 0;
   uint64_t peak_memory_bytes = 0;
   uint64_t output_bytes = 0;
@@ -73,6 +75,7 @@ struct ObjectRow {
   uint32_t attempt = 0;        // The attempt that first produced these bytes. 0: not put.
   bool is_directory = false;
   Delivery delivery = Delivery::kPending;
+  bool is_exported = false;  // Its path below the job's results URL has these bytes.
 
   ObjectContent get_content() const { return {size_bytes, checksum, is_directory, modified_at_ns}; }
 };
@@ -102,8 +105,9 @@ struct JournaledJob {
   JobId id = 0;
   std::string token;
   int64_t submitted_at_unix_ms = 0;
-  std::vector<TaskRow> tasks;  // Empty once the graph is released.
-  ObjectRows objects;          // Empty once the job has ended.
+  std::vector<TaskRow> tasks;                            // Empty once the graph is released.
+  ObjectRows objects;                                    // Empty once the job has ended.
+  absl::btree_map<ObjectIndex, std::string> store_urls;  // Of the complete copies in a store. Likewise.
   pb::JobTotals totals;
   pb::TakeoverRecord takeover;                       // Empty once the job has ended.
   absl::flat_hash_set<ObjectIndex> adopted_objects;  // An index of takeover.objects.
@@ -117,8 +121,9 @@ struct JournaledJob {
   pb::UsageRecord usage;  // Empty until the graph is released.
 
   void encode_job(pb::JobRecord* record) const;
-  // Returns false if `record` does not fit the job's tables.
+  // These two return false if `record` does not fit the job's tables.
   bool apply_task(const pb::TaskRecord& record);
+  bool apply_stored_copy(const pb::StoredCopyRecord& record);
 
   // The size of the events and the reports.
   size_t get_history_bytes() const;

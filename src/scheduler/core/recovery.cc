@@ -7,6 +7,7 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/uploads.h"
 
@@ -43,20 +44,22 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   const TaskIndex producer = job.graph->get_producer(object);
   const TaskRow& row = job.get_row(producer);
+  if (job.has_stored_copy(object)) review_stored_copy(state, job, object);
   if (entry.is_available) return;
   if (const auto cause = job.uploads.unavailable.find(object); cause != job.uploads.unavailable.end()) {
-    if (entry.present_count > 0) return;
+    if (job.has_copy(object)) return;
     return abandon_object(state, job, object, "has replica_count=0, and the client " + cause->second);
   }
   if (row.state == TaskState::kSaving && job.is_upload(producer)) {
-    if (entry.present_count > 0 || job.uploads.in_flight.contains(object) || !entry.is_needed()) return;
+    if (job.has_copy(object) || job.uploads.in_flight.contains(object) || !entry.is_needed()) return;
     delete_incomplete_replicas(state, job, object);
     job.uploads.unplaced.emplace(job.get_rank(producer), object);
     state.uploading_jobs.insert(job.get_id());
     return;
   }
   if (entry.present_count == 0) delete_incomplete_replicas(state, job, object);
-  if (job.is_skipped(producer) && job.is_lost(object)) return reopen_lost_upload(state, job, object);
+  if (job.is_skipped(producer) && !job.exports_results() && job.is_lost(object))
+    return reopen_lost_upload(state, job, object);
   // Only a silent worker's loss, not its silence, may fail a task or discard one that cannot rerun.
   const bool is_speculative = job.silent_replica_count > 0 && row.committed_attempt != 0 && !row.is_stale;
   if (is_speculative && (row.state == TaskState::kFailed || !job.can_rerun(producer))) {
@@ -65,12 +68,12 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
   }
   if (row.state == TaskState::kFailed) {
     if (row.is_stale) fail_committed_consumers(state, job, object);
-    if (entry.present_count > 0 && row.has_committed() && !row.is_stale) return;
+    if (job.has_copy(object) && row.has_committed() && !row.is_stale) return;
     const bool is_explained = !row.has_committed() || row.is_stale;
     return abandon_object(state, job, object,
                           is_explained ? "" : "has replica_count=0 and its producer failed to rerun");
   }
-  if (row.state == TaskState::kSaving && entry.present_count == 0 && entry.is_needed()) {
+  if (row.state == TaskState::kSaving && !job.has_copy(object) && entry.is_needed()) {
     return discard_unsaved_outputs(state, job, producer);
   }
   if (row.state != TaskState::kDone || !job.is_lost(object)) return;
@@ -97,7 +100,7 @@ bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry)
 bool has_trusted_holders(const State& state, const Job& job, TaskIndex task,
                          absl::FunctionRef<bool(const WorkerHealth&)> is_trusted) {
   return std::ranges::all_of(job.get_outputs(task), [&](ObjectIndex output) {
-    return job.objects[output].reference_count == 0 ||
+    return job.objects[output].reference_count == 0 || job.has_stored_copy(output) ||
            std::ranges::any_of(job.objects[output].holders, [&](WorkerIndex index) {
              const WorkerEntry& holder = state.get_worker(index);
              return state.is_responsive(holder) && holder.has_present_replica(job.get_key(output)) &&
@@ -195,6 +198,11 @@ void expire_missing_objects(State& state) {
       abandon_object(state, *job, object, "has replica_count=0, and the stopped job does not rerun its producer");
     } else if (!job->is_upload(job->graph->get_producer(object))) {
       abandon_object(state, *job, object, "has replica_count=0 and its producer has rerun=never");
+    } else if (job->has_kept_exports(job->graph->get_producer(object))) {
+      abandon_object(
+          state, *job, object,
+          fmt::format("was kept by --resume, and is now missing or differs below {}. Run with --resume again",
+                      job->graph->get_results_url()));
     } else if (state.now >= job->uploads.attached_until) {
       abandon_object(state, *job, object, "has replica_count=0 and was uploaded by the submitter");
     }
@@ -242,8 +250,10 @@ void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
 }
 
 void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
-  for (const ObjectIndex output : job.get_outputs(task))
+  for (const ObjectIndex output : job.get_outputs(task)) {
     delete_all_replicas(state, job, output, DeleteReason::kUnsaved);
+    invalidate_stored_copies(state, job, output);
+  }
   std::vector<ObjectRow> outputs = copy_output_rows(job, task);
   for (ObjectRow& output : outputs) output.attempt = 0;
   TaskRow row = job.get_row(task);

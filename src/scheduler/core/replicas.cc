@@ -1,6 +1,7 @@
 #include "scheduler/core/replicas.h"
 
 #include "scheduler/core/booking.h"
+#include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/transitions.h"
 
@@ -12,7 +13,8 @@ void insert_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   const auto [entry, is_new] = worker.replicas.insert({job.get_key(object), {size_bytes, attempt}});
   HANDOFF_CHECK(is_new, "worker={} already has object={}", worker.get_name(), object);
   auto& holders = job.objects[object].holders;
-  entry->second.is_only_copy = holders.empty() && job.objects[object].reference_count > 0;
+  entry->second.is_only_copy =
+      holders.empty() && job.objects[object].reference_count > 0 && !job.has_stored_copy(object);
   if (holders.size() == 1) state.get_worker(holders[0]).replicas.at(entry->first).is_only_copy = false;
   holders.push_back(worker.index);
   if (holders.size() == 1) book_object(state, job, object);
@@ -52,7 +54,7 @@ void detach_download(State& state, WorkerEntry& worker, Key key) {
   count_transfer(state, worker, worker.incoming, size_bytes, -1);
   if (source == kClientSource) {
     state.get_job(key).uploads.in_flight.erase(get_index(key));
-  } else {
+  } else if (source != kStoreSource) {
     --state.get_worker(source).replicas.at(key).upload_count;
   }
 }
@@ -118,6 +120,7 @@ void erase_job_replicas(State& state, const Job& job, WorkerEntry& worker) {
 }
 
 bool has_other_durable_copy(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  if (job.is_stored_durably(object)) return true;
   return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
     const WorkerEntry& holder = state.get_worker(index);
     return index != worker.index && state.keeps_replicas(holder) &&
@@ -219,6 +222,12 @@ void start_download(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   fetch->set_is_cache(!download.is_durable);
   to_proto(job.get_object_row(object).get_content(), fetch->mutable_content());
   if (source == kClientSource) return;
+  if (source == kStoreSource) {
+    fetch->set_source_url(get_stored_url(job, object));
+    fetch->set_is_source_result(!job.is_in_store(object));
+    return;
+  }
+  download.may_have_peer_bytes = true;
   WorkerEntry& holder = state.get_worker(source);
   Replica& source_replica = holder.replicas.at(key);
   ++source_replica.upload_count;

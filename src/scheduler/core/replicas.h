@@ -29,7 +29,8 @@ void request_sync(State& state, WorkerEntry& holder, Key key);
 void replace_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt);
 void request_verification(State& state, WorkerEntry& holder, Key key);
 
-// Tells `worker` to download `object` from `source`, which may be kClientSource, or moves its download there.
+// Tells `worker` to download `object` from `source`, which may be kClientSource or kStoreSource, or moves its
+// download there.
 void start_download(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, WorkerIndex source,
                     bool is_durable);
 // Removes the download from the outgoing load of its source, until the next start_download. Idempotent.

@@ -3,6 +3,7 @@
 #include "scheduler/core/admission.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/stored_copies.h"
 #include "scheduler/core/third_copies.h"
 
 namespace handoff {
@@ -123,6 +124,19 @@ bool has_draining_holder(const State& state, const Job& job, ObjectIndex object)
                               [](const WorkerEntry& holder) { return holder.record.is_draining(); }) > 0;
 }
 
+// Whether every usable worker reaches its --time-limit so soon after a draining holder of `object` that a copy there
+// would only have to move again, in a shorter time.
+bool do_all_workers_end_with_drain(const State& state, const Job& job, ObjectIndex object) {
+  TimeUs deadline = 0;
+  for (const WorkerIndex index : job.objects[object].holders)
+    deadline = std::max(deadline, state.get_worker(index).drain_deadline);
+  const TimeUs min_end = deadline + std::max<TimeUs>(0, deadline - state.now);
+  return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return state.can_take_replicas(worker) && worker.lifetime_end.value_or(min_end) >= min_end;
+  });
+}
+
 std::vector<std::tuple<TimeUs, uint64_t, WorkerIndex>> list_targets_for_client(State& state, const Job& job,
                                                                                ObjectIndex object) {
   constexpr size_t kMaxCandidateCount = 32;
@@ -156,7 +170,7 @@ bool can_download(const State& state, Key key, const WorkerEntry& worker, const 
       own != nullptr && own->was_corrupt && !source.has_present_replica(key)) {
     return false;
   }
-  for (WorkerIndex relay = source.index; relay != kNone && relay != kClientSource && relay != worker.index;) {
+  for (WorkerIndex relay = source.index; relay < state.workers.size() && relay != worker.index;) {
     const WorkerEntry& holder = state.get_worker(relay);
     // A replacement that has taken over the holder's address would wait for its own partial replica.
     if (holder.data_address == worker.data_address) return false;
@@ -180,6 +194,13 @@ WorkerEntry* choose_source(const State& state, const Job& job, ObjectIndex objec
     }
   }
   return best;
+}
+
+WorkerIndex choose_any_source(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  const WorkerEntry* holder = choose_source(state, job, object, worker);
+  if (holder != nullptr && !worker.health.failed_sources.contains(holder->index)) return holder->index;
+  if (can_download_stored_copy(state, job, object, worker)) return kStoreSource;
+  return holder == nullptr ? kNone : holder->index;
 }
 
 bool has_free_copy_target(const State& state, const Job& job, ObjectIndex object) {
@@ -287,11 +308,12 @@ bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex ex
 }
 
 void copy_to_peer(State& state, Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  if (is_retained(job, object) &&
-      count_safe_copies(state, job, object, worker.index) < get_target_copy_count(state, job, object) &&
-      is_move_admitted(state, job.get_size(object), worker.index)) {
-    add_durable_copy(state, job, object, worker.index, EvictionCost::kNone);
-  }
+  if (!is_retained(job, object) ||
+      count_safe_copies(state, job, object, worker.index) >= get_target_copy_count(state, job, object))
+    return;
+  if (!is_move_admitted(state, job.get_size(object), worker.index) ||
+      !add_durable_copy(state, job, object, worker.index, EvictionCost::kNone))
+    request_stored_copy(state, job, object);
 }
 
 bool is_copy_deferred(State& state, const Job& job, ObjectIndex object) {
@@ -311,7 +333,8 @@ void queue_replication(State& state, const Job& job) {
 
 void replicate_object(State& state, Job& job, ObjectIndex object) {
   if (job.is_pending_result(object)) delete_abandoned_downloads(state, job, object);
-  if (job.objects[object].present_count == 0 || !is_retained(job, object)) return;
+  review_stored_copy(state, job, object);
+  if (job.objects[object].present_count == 0 || !is_retained(job, object) || job.is_stored_durably(object)) return;
   // An object that cannot be recomputed does not wait for a holder that has stopped responding.
   const uint32_t copy_count = count_durable_copies(state, job, object, [&](const WorkerEntry& holder) {
     return state.keeps_replicas(holder) &&
@@ -325,15 +348,19 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
   const bool lacks_spare_space =
       !is_required && copy_count > 0 && (state.now < job.next_restore_at || !has_free_copy_target(state, job, object));
   bool is_under_way = false;
-  if (!awaits_report && !is_copy_deferred(state, job, object)) {
+  const bool is_leaving = has_draining_holder(state, job, object);
+  const bool has_no_lasting_peer = job.has_store() && is_leaving && do_all_workers_end_with_drain(state, job, object);
+  if (!awaits_report && !has_no_lasting_peer && !is_copy_deferred(state, job, object)) {
     // A drain destroys nothing that a held job keeps.
-    const EvictionCost max_cost = !is_required                              ? EvictionCost::kNone
-                                  : has_draining_holder(state, job, object) ? EvictionCost::kSpareCopy
-                                                                            : EvictionCost::kKeptIrreplaceableLastCopy;
+    const EvictionCost max_cost = !is_required ? EvictionCost::kNone
+                                  : is_leaving ? EvictionCost::kSpareCopy
+                                               : EvictionCost::kKeptIrreplaceableLastCopy;
     is_under_way = !lacks_spare_space && add_durable_copy(state, job, object, kNone, max_cost);
     if (WorkerEntry* target = is_under_way ? nullptr : find_restarting_target(state, job, object))
       is_under_way = copy_to_target(state, job, object, *target);
   }
+  if (!is_under_way && !awaits_report && (is_leaving || is_irreplaceable(job, object)))
+    is_under_way = request_stored_copy(state, job, object);
   if (!is_under_way) state.worklists.copy_retries.insert(job.get_key(object));
 }
 

@@ -9,6 +9,9 @@ namespace handoff {
 bool can_download(const State& state, Key key, const WorkerEntry& worker, const WorkerEntry& source);
 // Returns the least busy worker with a complete replica from which `worker` may download, or null.
 WorkerEntry* choose_source(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
+// Returns what choose_source returns, or kStoreSource if that is none or has failed and the stored copy can be
+// downloaded, or kNone.
+WorkerIndex choose_any_source(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether a usable worker could store a further durable copy of `object` without an eviction.
 bool has_free_copy_target(const State& state, const Job& job, ObjectIndex object);
 // Returns a worker without a replica of `object` that has the space for one, if need be after evictions of at most

@@ -8,6 +8,7 @@
 #include "scheduler/core/held_jobs.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/stored_copies.h"
 
 namespace handoff {
 namespace {
@@ -20,8 +21,10 @@ bool is_replaced_by_rerun(const Job& job, ObjectIndex object) {
   return job.get_row(producer).is_stale && job.can_rerun(producer);
 }
 
-// Whether every worker that keeps replicas and has a disk of `min_capacity_bytes` already has a durable copy.
+// Whether every worker that keeps replicas and has a disk of `min_capacity_bytes` already has a durable copy,
+// and no store can take the output of a task with rerun=never.
 bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object, uint64_t min_capacity_bytes) {
+  if (job.has_store() && job.is_never_output(object)) return false;
   return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     return worker.keeps_replicas() && !worker.health.has_failing_disk(state.now) &&
@@ -88,7 +91,7 @@ bool can_restore_object(const Job& job, ObjectIndex object) {
     if (!job.can_recompute(next)) return false;
     if (!visited_tasks.insert(job.graph->get_producer(next)).second) continue;
     std::ranges::copy_if(job.get_inputs(job.graph->get_producer(next)), std::back_inserter(stack),
-                         [&](ObjectIndex input) { return job.objects[input].present_count == 0; });
+                         [&](ObjectIndex input) { return !job.has_copy(input); });
   }
   return true;
 }
@@ -141,7 +144,7 @@ bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex obje
 
 // Whether mirroring keeps an output that can no longer be recomputed for the rollback of an open rerun.
 bool is_mirrored_for_rollback(const Job& job, ObjectIndex object) {
-  return job.mirrors_outputs() && job.objects[object].present_count > 0 && may_be_rollback_input(job, object) &&
+  return job.mirrors_outputs() && job.has_copy(object) && may_be_rollback_input(job, object) &&
          is_irreplaceable(job, object);
 }
 
@@ -165,6 +168,7 @@ uint32_t count_durable_copies(const State& state, const Job& job, ObjectIndex ob
 }
 
 uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded) {
+  if (job.is_stored_durably(object)) return 2;
   return count_durable_copies(state, job, object, [&](const WorkerEntry& holder) {
     return holder.index != excluded && state.is_safe_holder(holder);
   });
@@ -217,7 +221,7 @@ bool is_replica_in_use(const State& state, const Job& job, ObjectIndex object, c
   const bool is_unsaved_original = job.objects[object].reference_count > 0 && job.is_syncing(producer) &&
                                    job.get_row(producer).worker == worker.index;
   return worker.replicas.at(key).upload_count > 0 || worker.input_user_counts.contains(key) ||
-         state.is_in_grace_period() || is_unsaved_original;
+         worker.storage.read_counts.contains(key) || state.is_in_grace_period() || is_unsaved_original;
 }
 
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
@@ -225,6 +229,8 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
   const Object& entry = job.objects[object];
   if (is_replica_in_use(state, job, object, worker)) return false;
   if (!replica.is_present() || is_replaced_by_rerun(job, object)) return true;
+  if (job.is_stored_durably(object) && awaits_delivery(state, job, object) && !worker.record.is_draining())
+    return entry.present_count > 1;
   if (entry.reference_count == 0) {
     if (state.may_have_unprocessed_loss()) return false;
     if (!is_pinned_for_rollback(job, object) && !is_required_for_rerun(state, job, object)) return true;
@@ -260,7 +266,9 @@ bool awaits_second_holder(State& state, const Job& job, ObjectIndex object) {
   const auto may_stay = [](const WorkerEntry& holder) {
     return holder.keeps_replicas() || holder.is_restart_expected();
   };
-  if (job.can_recompute(object) || count_durable_copies(state, job, object, may_stay) == 2) return false;
+  if (job.can_recompute(object) || job.is_stored_durably(object) ||
+      count_durable_copies(state, job, object, may_stay) == 2)
+    return false;
   if (!job.is_never_output(object)) return awaits_free_space(state, job, object);
   const auto may_take_copy = [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
@@ -286,6 +294,7 @@ uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex o
 }
 
 bool spans_two_machines(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded) {
+  if (job.is_stored_durably(object)) return true;
   const WorkerEntry* first_holder = nullptr;
   for (const WorkerIndex index : job.objects[object].holders) {
     const WorkerEntry& holder = state.get_worker(index);
@@ -306,7 +315,10 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   const bool is_pinned = is_retained_for_rollback(state, job, object) || is_retained_for_mirror(state, job, object);
   const bool is_kept = is_kept_for_takeover(job, object);
   if (entry.hold_count == 0 && !is_pinned) {
-    if (!is_kept) return delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
+    if (!is_kept) {
+      delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
+      return delete_copy_in_store(state, job, object);
+    }
     delete_incomplete_replicas(state, job, object);
   }
   if (entry.holders.size() == 1)

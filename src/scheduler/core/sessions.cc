@@ -12,6 +12,8 @@
 #include "scheduler/core/journal_conflicts.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/storage_orders.h"
+#include "scheduler/core/store_cleanup.h"
 #include "scheduler/core/takeover.h"
 #include "scheduler/core/uploads.h"
 
@@ -183,7 +185,7 @@ bool is_unconfirmed_download(const Job& job, const WorkerEntry& worker, const pb
 }
 
 // Unlists the worker's downloads. With `keeps_peer_downloads`, those whose source is a worker stay listed, because
-// they continue without a session. Interrupted downloads and pushes from a client never stay.
+// they continue without a session. Interrupted downloads, those from a URL and pushes from a client never stay.
 void forget_downloads(State& state, WorkerEntry& worker, bool keeps_peer_downloads) {
   for (const Key key : worker.list_downloads()) {
     if (!keeps_peer_downloads || worker.downloads.at(key).source >= state.workers.size())
@@ -411,6 +413,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   *state.outbox.add_message(worker)->mutable_welcome() = std::move(welcome);
   for (const Job* job : state.list_live_jobs()) state.outbox.add_job_token(worker, job->journaled);
   repeat_fetches(state, worker);
+  repeat_prefix_deletes(state, hello);
 }
 
 void handle_ready(State& state, WorkerEntry& worker) {
@@ -419,6 +422,7 @@ void handle_ready(State& state, WorkerEntry& worker) {
   if (has_stuck_cleanup(worker)) return disconnect_worker(state, worker);
   set_session(state, worker, SessionState::kActive);
   worker.is_ready_pending = false;
+  delete_cancelled_copies(state, worker);
   if (worker.record.has_long_handshake()) {
     update_worker_record(state, worker, [](pb::WorkerRecord& record) { record.set_has_long_handshake(false); });
   }
@@ -481,6 +485,7 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
   state.outbox.close_connection(worker);
   set_session(state, worker, SessionState::kDisconnected);
   worker.is_digest_pending = false;
+  cancel_storage_orders(state, worker);
   forget_downloads(state, worker, /*keeps_peer_downloads=*/true);
   // The worker may have died, and must not block other transfers from its sources until it is declared lost.
   for (const Key key : worker.list_downloads()) release_source_link(state, worker, key);
@@ -498,6 +503,7 @@ void remove_worker(State& state, WorkerEntry& worker, bool is_drained) {
   record_departure(state, worker, is_drained);
   disconnect_worker(state, worker);
   set_session(state, worker, SessionState::kLost);
+  delete_cancelled_copies(state, worker);
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_is_live(false);
     record.set_is_drained(is_drained && !worker.leaves_with_replicas);

@@ -9,6 +9,8 @@
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/shortage.h"
+#include "scheduler/core/storage_orders.h"
+#include "scheduler/core/stored_copies.h"
 
 namespace handoff {
 namespace {
@@ -35,8 +37,8 @@ bool awaits_copy_retry(State& state) {
     const Job* job = state.find_live_job(get_job_id(key));
     const ObjectIndex object = get_index(key);
     return job != nullptr && job->objects[object].present_count > 0 && needs_durable_copies(state, *job, object) &&
-           !has_required_copies(state, *job, object) && has_free_copy_target(state, *job, object) &&
-           !is_copy_deferred(state, *job, object);
+           !has_required_copies(state, *job, object) && !job->storage.writes.contains({StorageKind::kCopy, object}) &&
+           has_free_copy_target(state, *job, object) && !is_copy_deferred(state, *job, object);
   });
 }
 
@@ -82,6 +84,7 @@ StallRules get_stall_rules(const State& state) {
     if (worker.capacity_bytes < worker.configured_capacity_bytes) rules.timeout_us = 30 * state.options.lease_us;
   }
   for (const Job* job : state.live_jobs | std::views::values) {
+    is_stable &= !awaits_storage(*job);
     if (job->collectable_results.empty()) continue;
     if (job->has_collector(state.now)) return {};
     rules.may_force = false;
@@ -189,10 +192,10 @@ bool fetch_inputs(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
     const ReplicaState replica_state = worker.get_replica_state(job.get_key(input));
     if (replica_state > ReplicaState::kIncoming) continue;
     if (replica_state == ReplicaState::kAbsent && job.get_size(input) > worker.get_free_bytes()) continue;
-    const WorkerEntry* source = choose_source(state, job, input, worker);
-    state.stall.has_waited |= source == nullptr;
-    if (source == nullptr) continue;
-    start_download(state, job, input, worker, source->index, true);
+    const WorkerIndex source = choose_any_source(state, job, input, worker);
+    state.stall.has_waited |= source == kNone;
+    if (source == kNone) continue;
+    start_download(state, job, input, worker, source, true);
     has_started = true;
     if (!worker.is_window_open(worker.incoming)) break;
   }
@@ -259,6 +262,11 @@ bool advance_candidate(State& state, Job& job, TaskIndex task, WorkerEntry& work
                                       ? EvictionCost::kRerunInput
                                       : EvictionCost::kKeptIrreplaceableLastCopy;
     const uint64_t needed_bytes = absent_bytes + estimate_attempt_bytes(job, task, worker);
+    if (spill_replicas(state, worker, needed_bytes, input_keys) > 0) {
+      // While the store fails, other candidates get their turn.
+      state.stall.has_waited |= is_cluster_idle(state);
+      return !is_cluster_idle(state);
+    }
     if (!make_space(state, worker, needed_bytes, max_cost, input_keys)) {
       move_replicas(state, worker, input_keys, needed_bytes, max_cost);
       if (!is_cluster_idle(state) || fetch_inputs(state, job, task, worker)) return true;

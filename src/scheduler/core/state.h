@@ -96,6 +96,7 @@ struct State {
   Worklists worklists;
   AdmissionState admission;
   StallState stall;
+  StorageState storage;
 
   // For the policy.
   std::vector<Change> changes;
@@ -135,7 +136,7 @@ struct State {
   absl::btree_map<WorkerIndex, TimeUs> lost_disk_timeouts_us;  // See get_largest_lost_disk_bytes.
   absl::btree_map<WorkerIndex, TimeUs> cleanup_start_times;    // The first heartbeats after a Welcome, until Ready.
   absl::btree_set<WorkerIndex> fenced_workers;                 // Refused until their leases have expired.
-  uint64_t activity_count = 0;                                 // Attempts, downloads with a source, and promotions.
+  uint64_t activity_count = 0;  // Attempts, downloads with a source, promotions, and writes to storage.
   uint64_t next_fetch_id = 1;
   uint64_t target_choice_count = 0;
   bool is_mass_silence = false;

@@ -13,6 +13,7 @@
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/sessions.h"
+#include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
@@ -117,6 +118,7 @@ class SourceFinder {
                                           ? may_have_absent_replica(state_, held_job_, held_output)
                                           : has_absent_holder(state_, held_job_);
     return has_required_copies(state_, held_job_, held_output) ||
+           (job_.has_store() && held_job_.has_copy(held_output)) ||
            (awaits_absent_worker && is_kept_for_takeover(held_job_, held_output)) ||
            std::ranges::any_of(held_job_.objects[held_output].holders, has_pending_copy);
   }
@@ -227,9 +229,9 @@ class SourceFinder {
         const ObjectIndex held_output = find_held_output(job_, output, held_job_, source);
         const bool is_read = std::ranges::any_of(job_.graph->get_consumers(output),
                                                  [&](TaskIndex consumer) { return will_run[consumer]; });
-        if (held_job_.objects[held_output].present_count == 0) {
+        if (!held_job_.has_copy(held_output)) {
           if (is_read || (job_.graph->is_result(output) && !is_delivered)) will_run[task] = true;
-        } else if (is_read) {
+        } else if (is_read && !held_job_.is_stored_durably(held_output)) {
           task_bytes[task] +=
               static_cast<int64_t>(held_job_.get_size(held_output)) * held_job_.get_booked_copy_count(source);
         }
@@ -294,6 +296,7 @@ void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, T
   for (ObjectRow& output : outputs) {
     output.attempt = kAdoptedAttempt;
     output.delivery = Delivery::kPending;
+    output.is_exported = false;
     sizes.push_back(output.size_bytes);
   }
   raise_modification_times(job, task, held_job, source, outputs);
@@ -327,7 +330,8 @@ absl::btree_map<ObjectIndex, ObjectIndex> map_objects(const Job& job, const Job&
     if (source == kNone) continue;
     const ObjectIndex held_object = find_held_output(job, object, held_job, source);
     // A worker that is lost now may return with a replica.
-    if (!held_job.objects[held_object].holders.empty() || is_kept_for_takeover(held_job, held_object))
+    if (!held_job.objects[held_object].holders.empty() || held_job.is_in_store(held_object) ||
+        is_kept_for_takeover(held_job, held_object))
       objects.emplace(held_object, object);
   }
   absl::btree_multimap<uint64_t, ObjectIndex> uploads;  // By the low half of the checksum.
@@ -336,7 +340,7 @@ absl::btree_map<ObjectIndex, ObjectIndex> map_objects(const Job& job, const Job&
   }
   for (ObjectIndex held_object = 0; held_object < held_job.objects.size() && !uploads.empty(); ++held_object) {
     const ObjectContent content = held_job.get_object_row(held_object).get_content();
-    if (held_job.objects[held_object].holders.empty()) continue;
+    if (held_job.objects[held_object].holders.empty() && !held_job.is_in_store(held_object)) continue;
     const auto upload = uploads.find(content.checksum.low);
     if (upload != uploads.end() && job.get_object_row(upload->second).get_content() == content &&
         objects.emplace(held_object, upload->second).second) {
@@ -440,6 +444,7 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
     adopt_commit(state, job, task, held_job, sources[task]);
   }
   for (const auto& [held_object, object] : objects) adopt_replicas(state, job, object, held_job, held_object);
+  adopt_stored_copies(state, job, held_job, objects);
   state.holder_deadlines[job.get_id()] = state.now + state.options.lease_us / 8;
   set_holder_wait(state, job, true);
   const std::string message = fmt::format("job {} took over {} finished tasks and {} of outputs from job {}",

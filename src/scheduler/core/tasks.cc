@@ -129,8 +129,7 @@ void set_delivery(State& state, Job& job, ObjectIndex object, Delivery delivery)
 void update_availability(State& state, Job& job, ObjectIndex object) {
   Object& entry = job.objects[object];
   const TaskIndex producer = job.graph->get_producer(object);
-  const bool is_available =
-      entry.present_count > 0 && job.get_row(producer).has_committed() && job.is_current(producer);
+  const bool is_available = job.has_copy(object) && job.get_row(producer).has_committed() && job.is_current(producer);
   if (std::exchange(entry.is_available, is_available) == is_available) return;
   if (job.graph->is_result(object)) update_collectable(state, job, object);
   if (is_available) {

@@ -17,7 +17,10 @@ namespace {
 constexpr size_t kMaxUploadsInFlight = 64;
 constexpr TimeUs kUploadTimeoutUs = 60 * kSecond;
 
-bool needs_push(const Object& upload) { return upload.holders.size() == upload.silent_count && upload.is_needed(); }
+bool needs_push(const Job& job, ObjectIndex upload) {
+  const Object& entry = job.objects[upload];
+  return entry.holders.size() == entry.silent_count && entry.is_needed() && !job.has_stored_copy(upload);
+}
 
 uint32_t count_open_files(const Job& job) { return job.counts.open_upload_count - job.counts.open_kept_result_count; }
 
@@ -44,7 +47,7 @@ WorkerEntry* choose_upload_target(State& state, Job& job, ObjectIndex object, bo
 
 std::optional<ObjectIndex> find_unplaced_upload(const Job& job) {
   for (const auto& [rank, object] : job.uploads.unplaced) {
-    if (needs_push(job.objects[object])) return object;
+    if (needs_push(job, object)) return object;
   }
   return std::nullopt;
 }
@@ -54,7 +57,7 @@ void place_uploads(State& state, Job& job, bool has_lasting_failure) {
   auto& unplaced = uploads.unplaced;
   for (; !unplaced.empty() && uploads.in_flight.size() < kMaxUploadsInFlight; unplaced.erase(unplaced.begin())) {
     const ObjectIndex object = unplaced.begin()->second;
-    if (!needs_push(job.objects[object])) continue;
+    if (!needs_push(job, object)) continue;
     WorkerEntry* target = choose_upload_target(state, job, object, has_lasting_failure);
     if (target == nullptr) return;
     start_download(state, job, object, *target, kClientSource, true);
@@ -81,7 +84,9 @@ uint32_t review_uploads(State& state, Job& job, bool has_submitter, bool stays_a
     };
     const Object& entry = job.objects[upload.object];
     if (job.can_recompute(upload.object) || job.uploads.unavailable.contains(upload.object)) continue;
-    if (!entry.is_needed() || std::ranges::any_of(entry.holders, can_serve_upload)) continue;
+    if (!entry.is_needed() || job.has_stored_copy(upload.object) ||
+        std::ranges::any_of(entry.holders, can_serve_upload))
+      continue;
     if (has_submitter) reopen_lost_upload(state, job, upload.object);
     ++remaining_count;
   }
@@ -132,7 +137,7 @@ bool has_advancing_push(const State& state, const Job& job) {
 void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
   const TaskIndex task = job.graph->get_producer(object);
   if (state.is_in_grace_period() || !job.is_upload(task) || job.get_row(task).state != TaskState::kDone ||
-      !job.objects[object].is_needed() || job.objects[object].present_count > 0 ||
+      !job.objects[object].is_needed() || job.has_copy(object) || job.has_kept_exports(task) ||
       job.uploads.unavailable.contains(object)) {
     return;
   }

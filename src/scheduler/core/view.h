@@ -9,6 +9,8 @@
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/state.h"
+#include "scheduler/core/storage_orders.h"
+#include "scheduler/core/stored_copies.h"
 
 namespace handoff {
 
@@ -70,6 +72,11 @@ class CoreView {
   bool can_download(Key key, const WorkerEntry& worker, const WorkerEntry& source) const {
     return handoff::can_download(state_, key, worker, source);
   }
+  bool can_download_stored_copy(Key key, const WorkerEntry& worker) const {
+    return handoff::can_download_stored_copy(state_, get_job(key), get_index(key), worker);
+  }
+  // Returns what the job, which may have ended, waits for outside the cluster, and why.
+  std::vector<std::string> list_storage_notes(const Job& job) const { return handoff::list_storage_notes(state_, job); }
 
  private:
   const State& state_;

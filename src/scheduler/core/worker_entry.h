@@ -61,6 +61,8 @@ struct Verification {
 
 // Download::source of an input file that the submitter pushes.
 inline constexpr WorkerIndex kClientSource = kNone - 1;
+// Download::source of a download from the object's stored copy.
+inline constexpr WorkerIndex kStoreSource = kNone - 2;
 
 struct Download {
   uint64_t fetch_id = 0;
@@ -73,7 +75,8 @@ struct Download {
   uint8_t switch_count = 0;    // Times that the policy has replaced a working source.
   bool is_redirected = false;  // It has had more than one source.
   bool was_corrupt = false;
-  bool uses_source_link = false;  // It is counted in WorkerEntry::outgoing of `source`.
+  bool may_have_peer_bytes = false;  // A peer has been its source since it last started at offset 0.
+  bool uses_source_link = false;     // It is counted in WorkerEntry::outgoing of `source`.
 };
 
 struct Attempt {
@@ -162,6 +165,30 @@ struct ThirdCopies {
   uint64_t evictable_bytes = 0;
 };
 
+// What a worker does for a job outside the cluster. Each kind has its own queue and its own failures.
+enum class StorageKind : uint8_t {
+  kCopy,      // StoreCopy.
+  kExport,    // ExportResults.
+  kDownload,  // A Fetch from a URL. It is a Download, and no StorageOrder.
+  kDelete,    // DeleteStored.
+};
+
+// A message that awaits its StorageFinished.
+struct StorageOrder {
+  StorageKind kind = StorageKind::kCopy;
+  Key key = 0;                       // Of the copied object or the exported task.
+  uint32_t attempt = 0;              // ObjectRow::attempt of the copied object.
+  uint64_t size_bytes = 0;           // Of `objects`.
+  std::vector<ObjectIndex> objects;  // The replicas that it reads.
+  std::string url;                   // Of the copy, or the prefix in which it deletes.
+};
+
+struct WorkerStorage {
+  absl::btree_map<uint64_t, StorageOrder> orders;  // By id.
+  absl::flat_hash_map<Key, uint32_t> read_counts;  // Of the orders that read each replica.
+  std::vector<std::string> cancelled_urls;         // Of the copies of a closed connection. It may still write them.
+};
+
 struct WorkerEntry {
   WorkerIndex index = 0;
   pb::WorkerRecord record;  // Journaled: only apply_record changes it.
@@ -202,6 +229,7 @@ struct WorkerEntry {
   absl::btree_map<JobId, uint64_t> margin_copy_bytes;  // Third copies that did not leave half of the disk free.
   ThirdCopies third_copies;
   WorkerHealth health;
+  WorkerStorage storage;
   TimeUs digest_due_at = 0;
   bool is_digest_pending = false;
   bool is_digest_comparable = false;  // No replica was reported lost since CheckDigest was sent.

@@ -83,6 +83,10 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
     }
   }
   state.commands.count_lookups(candidates.size());
+  const bool has_working_source = (download != nullptr && download->source != kNone) ||
+                                  (best.source != kNone && !worker.health.failed_sources.contains(best.source));
+  if (!has_working_source && state.core.can_download_stored_copy(key, worker))
+    return {worker.index, bytes / state.cluster.get_link_rate(worker.index)};
   return best;
 }
 
@@ -95,7 +99,7 @@ void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, Worke
     ++state.get_job(key).request_count;
     const auto& holders = job.objects[object].holders;
     if (holders.size() > 1) request.source = choose_source(state, job, object, state.core.get_worker(worker)).source;
-    if (request.source == kNone) request.source = holders.front();
+    if (request.source == kNone) request.source = holders.empty() ? worker : holders.front();
     request.remaining_bytes = job.get_size(object);
     request.is_broadcast = job.objects[object].reference_count > std::max(2 * state.usable_worker_count, 16U);
   } else if (task == kNone ? priority < request.priority && is_prefetch(request.priority)

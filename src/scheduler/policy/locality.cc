@@ -25,6 +25,7 @@ WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex 
     const Object& object = job.job.objects[input];
     const TaskIndex producer = job.job.graph->get_producer(input);
     const TaskPlacement& origin = job.tasks[producer];
+    if (object.holders.empty() && object.is_available) continue;  // Only a stored copy exists.
     const std::span<const WorkerIndex> holders =
         object.holders.empty() ? std::span(&origin.home, 1) : std::span(object.holders);
     const auto get_local_share = [&](WorkerIndex worker) -> double {
@@ -135,8 +136,9 @@ WorkerIndex choose_retry_worker(PolicyState& state, const JobState& job, TaskInd
 void handle_available_object(PolicyState& state, JobState& job, ObjectIndex object) {
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
   if (consumers.empty() || !job.job.can_prefetch(object)) return;
-  claim_for_holder(state, job, object);
-  const WorkerIndex holder = job.job.objects[object].holders.front();
+  const auto& holders = job.job.objects[object].holders;
+  const WorkerIndex holder = holders.empty() ? kNone : holders.front();
+  if (holder != kNone) claim_for_holder(state, job, object);
   for (const TaskIndex task : consumers) {
     TaskPlacement& entry = job.tasks[task];
     const auto needs_prefetch = [&] {

@@ -83,6 +83,7 @@ bool Replicator::request_copy(Key key) {
   if (job == nullptr || job->job.objects[object].reference_count == 0) return true;
   const auto& holders = job->job.objects[object].holders;
   if (!job->job.can_prefetch(object)) return state_.core.get_awaited_worker_count() == 0;
+  if (job->job.has_stored_copy(object)) return true;
   const WorkerEntry& holder = state_.core.get_worker(holders.front());
   const auto is_elsewhere = [&](WorkerIndex index) {
     return index != holder.index &&

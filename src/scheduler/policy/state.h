@@ -159,7 +159,7 @@ struct FetchRequest {
   Priority priority = 0;
   uint64_t remaining_bytes = 0;
   TaskIndex task = kNone;      // The consumer that gave it its priority. kNone: it is a second copy.
-  WorkerIndex source = kNone;  // Until it starts, only the likely one.
+  WorkerIndex source = kNone;  // Until it starts, only the likely one. The worker itself stands for a stored copy.
   uint8_t redirect_count = 0;
   bool is_started = false;
   bool is_broadcast = false;                // Most workers will need the object, and may get it through this one.

@@ -69,6 +69,11 @@ std::array<LinkSample, 2> read_link_counters(const PolicyState& state, const Wor
                      1.0 * state.core.get_worker(source).outgoing.transfer_count}};
 }
 
+// Returns the FetchRequest::source that stands for `download_source`.
+WorkerIndex get_request_source(const WorkerEntry& worker, WorkerIndex download_source) {
+  return download_source == kStoreSource ? worker.index : download_source;
+}
+
 void start_sample(const PolicyState& state, const WorkerEntry& worker, FetchRequest& request) {
   request.sampled_at = state.core.get_time();
   request.sampled_bytes = request.remaining_bytes;
@@ -80,7 +85,8 @@ void mark_started(PolicyState& state, const WorkerEntry& worker, Key key, const 
     const double own_seconds = static_cast<double>(request.remaining_bytes) / state.cluster.get_link_rate(worker.index);
     request.source = choice.source;
     request.is_started = true;
-    request.follows_relay = !state.core.get_worker(choice.source).has_present_replica(key);
+    request.follows_relay =
+        choice.source != worker.index && !state.core.get_worker(choice.source).has_present_replica(key);
     request.expected_end = state.core.get_time() + to_microseconds(std::max(choice.seconds, own_seconds));
     start_sample(state, worker, request);
   });
@@ -103,7 +109,8 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     return true;
   }
   if (const Download* download = worker.find_download(key); download != nullptr && download->source != kNone) {
-    mark_started(state, worker, key, {download->source == kClientSource ? source : download->source});
+    mark_started(state, worker, key,
+                 {download->source == kClientSource ? source : get_request_source(worker, download->source)});
     open_source(state, worker.index, source);
     return true;
   }
@@ -133,7 +140,8 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     if (!is_pair_full) state.workers[choice.source].waiting_destinations.emplace(request.priority, worker.index);
     return false;
   }
-  if (!state.commands.start_fetch(key, worker.index, choice.source, request.task == kNone)) return false;
+  const WorkerIndex download_source = choice.source == worker.index ? kStoreSource : choice.source;
+  if (!state.commands.start_fetch(key, worker.index, download_source, request.task == kNone)) return false;
   mark_started(state, worker, key, choice);
   open_source(state, worker.index, source);
   return true;
@@ -178,6 +186,7 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
         static_cast<double>(request.remaining_bytes - std::min(request.remaining_bytes, remaining_bytes));
     request.remaining_bytes = remaining_bytes;
     state.workers[worker.index].incoming.carried_bytes += bytes;
+    if (change.source == kStoreSource) return;  // The store's rate says nothing about the links between workers.
     state.workers[request.source].outgoing.carried_bytes += bytes;
     // A download that keeps up with its relay says nothing about the two links, and ends when the relay does.
     const auto& relays = state.workers[request.source].requests;
@@ -294,7 +303,8 @@ void handle_download_change(PolicyState& state, const Change& change) {
   const auto request = entry.requests.find(change.key);
   if (request == entry.requests.end()) return;
   const Download* download = worker.find_download(change.key);
-  const bool is_tracked = request->second.is_started && request->second.source == change.source;
+  const bool is_tracked =
+      request->second.is_started && request->second.source == get_request_source(worker, change.source);
   if (worker.has_present_replica(change.key)) {
     if (change.kind == Change::kDownloadAdvanced) return;
     if (is_tracked) record_progress(state, worker, change, 0);
@@ -313,7 +323,7 @@ void handle_download_change(PolicyState& state, const Change& change) {
         job.job.objects[get_index(change.key)].reference_count < state.usable_worker_count &&
         find_consumer(state, job, change.key, worker.index, request->second.task) == kNone) {
       state.commands.evict_replica(change.key, worker.index);
-    } else {
+    } else if (download->source != kStoreSource) {
       redirect_slow_download(state, worker, change.key, to_seconds(change.duration_us));
     }
   }
