@@ -101,6 +101,10 @@ void RequestHandler::handle_request(ConnectionId connection, const pb::ClientReq
         fmt::format("job {} is now another job: the scheduler was restored from an outdated copy of its "
                     "--state-directory, which does not have the job with token={}",
                     request.job_token().job(), request.job_token().token()));
+  } else if (const Job* collected = request.has_collect() ? view_.find_live_job(request.collect().job()) : nullptr;
+             collected != nullptr && collected->exports_results()) {
+    reply.set_error(fmt::format("job {} needs no collector: its workers write the results to {}", collected->get_id(),
+                                collected->graph->get_results_url()));
   } else if (request.has_status() || request.has_collect()) {
     if (request.has_collect()) core_.confirm_deliveries(request.collect());
     return add_pending_request(connection, request);

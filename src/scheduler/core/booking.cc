@@ -187,7 +187,9 @@ void derive_release_ranks(Job& job) {
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     for (const ObjectIndex output : job.get_outputs(task)) {
       uint32_t rank = job.get_rank(task);
-      for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+      // An exported result needs no space between its consumers, which can download it.
+      const bool is_exported = job.exports_results() && job.graph->is_result(output) && job.can_recompute_outputs(task);
+      for (const TaskIndex consumer : is_exported ? std::span<const TaskIndex>() : job.graph->get_consumers(output)) {
         const bool is_held = !job.can_recompute_outputs(task) && job.can_rerun(consumer);
         rank = std::max(rank, is_held ? component_ends[job.tasks[consumer].component] : job.get_rank(consumer));
       }

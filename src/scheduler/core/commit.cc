@@ -4,6 +4,7 @@
 
 #include "scheduler/core/booking.h"
 #include "scheduler/core/digests.h"
+#include "scheduler/core/exports.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
@@ -197,6 +198,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
       if (job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
     }
   }
+  renew_export(state, job, task, keeps_results);
   if (!changed_outputs.empty()) {
     uint8_t& rollback_count = job.tasks[task].rollback_count;
     if ((!is_equivalent || rolls_back_log_readers) && !row.is_stale && rollback_count < UINT8_MAX) ++rollback_count;
@@ -218,6 +220,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   job.tasks[task].signal_count = 0;
   job.tasks[task].is_exclusive = false;
   row.is_stale = false;
+  row.has_receipt = false;
   job.tasks[task].has_stale_ancestor =
       is_rollback_in_progress && row.has_committed() && has_outdated_producer(job, task);
   for (size_t index = 0; index < outputs.size(); ++index) {

@@ -8,6 +8,7 @@
 #include "scheduler/core/digests.h"
 #include "scheduler/core/downloads.h"
 #include "scheduler/core/drain.h"
+#include "scheduler/core/exports.h"
 #include "scheduler/core/health.h"
 #include "scheduler/core/invariants.h"
 #include "scheduler/core/journal.h"
@@ -271,6 +272,7 @@ void Core::notify_policy() {
 absl::btree_set<JobId> Core::finish_turn() {
   process_object_worklists(state_);
   process_storage_queues(state_);
+  start_exports(state_);
   absl::btree_set<JobId> changed_jobs = std::exchange(state_.worklists.changed_jobs, {});
   end_completed_jobs(state_, changed_jobs);
   send_store_deletes(state_);
@@ -295,6 +297,7 @@ Effects Core::take_effects() {
   effects.has_starving_workers = turn_result_.has_idle_workers;
   effects.has_deferred_work = turn_result_.has_deferred_work || !lists.underreplicated_objects.empty() ||
                               !state_.admission.rebuilding_profiles.empty() || !state_.storage.due_queues.empty() ||
+                              !state_.storage.unexported_tasks.empty() ||
                               (has_listed_work && !state_.is_in_grace_period());
   return effects;
 }

@@ -59,7 +59,9 @@ bool has_current_commit(const Job& job, TaskIndex task) {
   return !job.is_upload(task) && job.get_row(task).has_committed() && job.is_current(task);
 }
 
-void add_task_digests(const Job& job, TaskIndex task, pb::ClientReply* reply) {
+// `Message` is ClientReply or CommitReceipt.
+template <typename Message>
+void add_task_digests(const Job& job, TaskIndex task, Message* reply) {
   const pb::JobTotals& totals = job.journaled.totals;
   reply->add_task_fingerprints(job.get_fingerprint(task));
   reply->add_task_digests(job.is_live() ? compute_committed_digest(job, task)
@@ -180,6 +182,21 @@ void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* re
     stack.pop_back();
     add_task_digests(job, task, reply);
     for (const ObjectIndex input : job.get_inputs(task)) push_producer(input);
+  }
+}
+
+void add_receipt_digests(State& state, const Job& job, TaskIndex task, pb::CommitReceipt* receipt) {
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
+    const TaskIndex next = stack.back();
+    stack.pop_back();
+    add_task_digests(job, next, receipt);
+    if (next != task && job.get_row(next).has_receipt) continue;
+    state.metrics.lookup_count += job.get_inputs(next).size();
+    for (const ObjectIndex input : job.get_inputs(next)) {
+      const TaskIndex producer = job.graph->get_producer(input);
+      if (!job.is_upload(producer) && visited_tasks.insert(producer).second) stack.push_back(producer);
+    }
   }
 }
 

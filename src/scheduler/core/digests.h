@@ -19,6 +19,9 @@ void fail_unreproduced_task(State& state, Job& job, TaskIndex task);
 // If they exceed one reply, removes the locations, which a later request lists again.
 void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply);
 
+// Fills in the digests of `task` and of its ancestors, except those that only the receipts of other tasks lead to.
+void add_receipt_digests(State& state, const Job& job, TaskIndex task, pb::CommitReceipt* receipt);
+
 // Whether the check `task` has succeeded, and none of its ancestors has changed its outputs since. Like the next two
 // functions, it also works for an ended job that has its graph.
 bool is_current_check(const Job& job, TaskIndex task);

@@ -89,6 +89,7 @@ void count_task(Job& job, TaskIndex task, int sign) {
   add(job.counts.cancelled_task_count, row.is_cancelled() ? 1 : 0);
   add(job.components[job.tasks[task].component].unsuccessful_count, row.is_unsuccessful() ? 1 : 0);
   add(job.components[job.tasks[task].component].open_rerun_count, job.may_cause_rollback(task) ? 1 : 0);
+  add(job.counts.pending_receipt_count, job.lacks_check_receipt(task) ? 1 : 0);
   add(job.counts.stale_task_count, row.is_stale ? 1 : 0);
   add(job.counts.open_stale_task_count, row.is_stale && is_open(row.state) ? 1 : 0);
   add(job.counts.attempt_count, row.attempt_count);

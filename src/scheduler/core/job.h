@@ -35,9 +35,7 @@ struct Task {
   bool has_stale_ancestor = false;  // Set only for a committed task.
   bool needs_input_copies = false;
   bool has_refused_link = false;  // An attempt has ended with OUTCOME_LINK_REFUSED.
-  bool needs_log_pipes = false;
-  uint8_t file_log_mask = 0;     // As in pb::Assign.
-  bool has_booked_hint = false;  // Its consumers with copy_inputs have booked its hint, as its outputs are unknown.
+  bool has_booked_hint = false;   // Its consumers with copy_inputs have booked its hint, as its outputs are unknown.
 };
 
 enum class Booking : uint8_t { kNone, kAwaitedUpload, kStored };
@@ -82,6 +80,7 @@ struct JobCounts {
   uint32_t result_count = 0;
   uint32_t pending_result_count = 0;
   uint32_t delivered_result_count = 0;
+  uint32_t pending_receipt_count = 0;  // Tasks with Job::lacks_check_receipt.
   uint32_t stale_task_count = 0;
   uint32_t open_stale_task_count = 0;  // Non-zero while a rollback is in progress.
   uint64_t attempt_count = 0;
@@ -178,7 +177,6 @@ struct Job {
   std::vector<bool> is_digest_sent;                  // By task. Also set for those in `digest_stack`.
   std::vector<TaskIndex> digest_stack;               // Tasks whose digests and ancestors are still to be sent.
   absl::flat_hash_map<TaskIndex, std::vector<ObjectIndex>> reduced_inputs;  // Of the tasks with omitted inputs.
-  absl::btree_map<TaskIndex, std::vector<uint64_t>> earlier_log_bytes;      // As in pb::Assign.
   absl::btree_set<uint64_t> environment_hashes;                  // Known to be part of journaled.environment.
   absl::btree_map<TaskIndex, std::string> background_processes;  // As in AttemptStarted, if not empty.
   uint32_t ready_task_count = 0;
@@ -244,7 +242,10 @@ struct Job {
     const uint32_t max_concurrent = graph->get_array(array).max_concurrent;
     return max_concurrent != 0 && arrays[array].running_count >= max_concurrent;
   }
-  bool has_collector(TimeUs now) const { return last_collect_at != 0 && now - last_collect_at <= 3 * kSecond; }
+  // Whether a client or the workers' exports deliver the results.
+  bool has_collector(TimeUs now) const {
+    return exports_results() || (last_collect_at != 0 && now - last_collect_at <= 3 * kSecond);
+  }
   bool copies_inputs(TaskIndex task) const {
     return tasks[task].needs_input_copies || graph->get_settings(task).copy_inputs;
   }
@@ -289,6 +290,11 @@ struct Job {
   bool exports_results() const { return !graph->get_results_url().empty(); }
   // Whether `task` stands for results that a resume has kept at that URL. No client uploads them.
   bool has_kept_exports(TaskIndex task) const { return exports_results() && is_skipped(task); }
+  // Whether `task` has finished without results or consumers, and no receipt tells a resume of that yet.
+  bool lacks_check_receipt(TaskIndex task) const {
+    return exports_results() && get_row(task).state == TaskState::kDone && !get_row(task).has_receipt &&
+           std::ranges::binary_search(graph->get_checks(), task);
+  }
   bool is_in_store(ObjectIndex object) const { return journaled.store_urls.contains(object); }
   // Whether a worker can download the object from a URL.
   bool has_stored_copy(ObjectIndex object) const { return get_object_row(object).is_exported || is_in_store(object); }

@@ -8,6 +8,7 @@
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
 #include "scheduler/core/digests.h"
+#include "scheduler/core/exports.h"
 #include "scheduler/core/held_jobs.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/missing_objects.h"
@@ -107,6 +108,7 @@ void activate_job(State& state, Job& job) {
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     restore_retry_delay(state, job, task);
     restore_failure_history(state, job, task);
+    if (job.lacks_check_receipt(task)) state.storage.unexported_tasks.insert(job.get_key(task));
     if (job.get_row(task).state != TaskState::kSaving) continue;
     state.saving_tasks.insert(job.get_key(task));
     finish_saving(state, job, task);
@@ -156,7 +158,7 @@ bool await_derived_results(State& state, const Job& job) {
 // During the grace period, the holder of any pending result may still report it. A lost result that depends on
 // rerun=never is awaited until expire_missing_objects abandons it.
 bool await_collectable_results(State& state, const Job& job) {
-  if (!job.collectable_results.empty()) return true;
+  if (!job.collectable_results.empty() || has_exportable_receipt(job)) return true;
   if (job.counts.pending_result_count == 0) return false;
   const auto is_result = [&](Key key) {
     return get_job_id(key) == job.get_id() && job.is_pending_result(get_index(key));
@@ -404,6 +406,7 @@ void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids) {
     const uint32_t max_failed_tasks = job->graph->get_max_failed_tasks();
     const std::string submit_error = job->totals.submit_error();
     if (job->counts.open_task_count == 0 && job->counts.pending_result_count == 0 && submit_error.empty()) {
+      if (job->counts.pending_receipt_count > 0) continue;
       const bool has_failed =
           !job->journaled.errors.empty() || job->counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0;
       has_failed ? fail_job(state, *job) : end_job(state, *job, "finished");

@@ -1,6 +1,7 @@
 #include "scheduler/core/replication.h"
 
 #include "scheduler/core/admission.h"
+#include "scheduler/core/exports.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/stored_copies.h"
@@ -341,6 +342,10 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
            (job.can_recompute(object) ? !holder.is_silent : state.is_responsive(holder));
   });
   if (copy_count >= get_target_copy_count(state, job, object)) return copy_to_second_machine(state, job, object);
+  if (job.can_recompute(object) && has_holder_with_drain_exports(state, job, object)) {
+    state.worklists.copy_retries.insert(job.get_key(object));
+    return;
+  }
   // The holder of a durable copy may still report it.
   const bool awaits_report = state.is_in_grace_period() &&
                              (job.can_recompute(object) || state.now < state.started_at + state.options.lease_us / 3);

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "base/utf8.h"
+#include "scheduler/core/exports.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/store_cleanup.h"
@@ -22,7 +23,9 @@ bool has_local_fault(const Job& job, StorageKind kind, const WorkerEntry& worker
 }
 
 // Decides anew whether and where the object or task `index` is written.
-void review_write(State& state, Job& job, StorageKind, uint32_t index) { replicate_object(state, job, index); }
+void review_write(State& state, Job& job, StorageKind kind, uint32_t index) {
+  kind == StorageKind::kCopy ? replicate_object(state, job, index) : review_export(state, job, index);
+}
 
 void count_order(State& state, WorkerEntry& worker, const StorageOrder& order, int sign) {
   state.activity_count += sign;
@@ -87,6 +90,37 @@ uint64_t count_absent_bytes(const Job& job, std::span<const ObjectIndex> objects
   return bytes;
 }
 
+// Requires ascending `objects`.
+std::vector<Key> list_keys(const Job& job, std::span<const ObjectIndex> objects) {
+  std::vector<Key> keys;
+  for (const ObjectIndex object : objects) keys.push_back(job.get_key(object));
+  return keys;
+}
+
+// Starts to download the missing `objects` to a usable worker that satisfies `is_eligible` and has the space. Returns
+// whether there is one.
+bool copy_to_one_worker(State& state, Job& job, std::span<const ObjectIndex> objects,
+                        absl::FunctionRef<bool(const WorkerEntry&)> is_eligible) {
+  constexpr size_t kSampleCount = 16;
+  if (objects.empty() || state.live_workers.empty()) return false;
+  const std::vector<Key> keys = list_keys(job, objects);
+  // The holders come first, so that repeated calls choose the same worker.
+  const auto& holders = job.objects[objects.front()].holders;
+  std::vector<WorkerIndex> candidates(holders.begin(), holders.end());
+  const size_t start = mix_bits(++state.target_choice_count) >> 1;
+  for (size_t step = 0; step < std::min(kSampleCount, state.live_workers.size()); ++step)
+    candidates.push_back(state.live_workers[(start + step) % state.live_workers.size()]);
+  state.metrics.lookup_count += candidates.size();
+  const auto target = std::ranges::find_if(candidates, [&](WorkerIndex index) {
+    WorkerEntry& worker = state.get_worker(index);
+    return state.is_usable(worker) && is_eligible(worker) &&
+           make_space(state, worker, count_absent_bytes(job, objects, worker), EvictionCost::kNone, keys);
+  });
+  if (target == candidates.end()) return false;
+  for (const ObjectIndex object : objects) download_from_any_source(state, job, object, state.get_worker(*target));
+  return true;
+}
+
 const char* describe_work(StorageKind kind) {
   return kind == StorageKind::kCopy     ? "write to the store"
          : kind == StorageKind::kExport ? "export results"
@@ -149,26 +183,23 @@ uint64_t add_storage_order(State& state, WorkerEntry& worker, StorageOrder order
 }
 
 bool copy_to_unfailed_worker(State& state, Job& job, StorageKind kind, std::span<const ObjectIndex> objects) {
-  constexpr size_t kSampleCount = 16;
-  if (objects.empty() || state.live_workers.empty()) return false;
-  std::vector<Key> keys;
-  for (const ObjectIndex object : objects) keys.push_back(job.get_key(object));
-  std::ranges::sort(keys);
-  // The holders come first, so that repeated calls choose the same worker.
-  const auto& holders = job.objects[objects.front()].holders;
-  std::vector<WorkerIndex> candidates(holders.begin(), holders.end());
-  const size_t start = mix_bits(++state.target_choice_count) >> 1;
-  for (size_t step = 0; step < std::min(kSampleCount, state.live_workers.size()); ++step)
-    candidates.push_back(state.live_workers[(start + step) % state.live_workers.size()]);
-  state.metrics.lookup_count += candidates.size();
-  const auto target = std::ranges::find_if(candidates, [&](WorkerIndex index) {
-    WorkerEntry& worker = state.get_worker(index);
-    return state.is_usable(worker) && job.storage.get_queue(kind, index).failures.count == 0 &&
-           make_space(state, worker, count_absent_bytes(job, objects, worker), EvictionCost::kNone, keys);
+  return copy_to_one_worker(state, job, objects, [&](const WorkerEntry& worker) {
+    return job.storage.get_queue(kind, worker.index).failures.count == 0;
   });
-  if (target == candidates.end()) return false;
-  for (const ObjectIndex object : objects) download_from_any_source(state, job, object, state.get_worker(*target));
-  return true;
+}
+
+void gather_replicas(State& state, Job& job, std::span<const ObjectIndex> objects) {
+  if (copy_to_unfailed_worker(state, job, StorageKind::kDownload, objects) ||
+      copy_to_one_worker(state, job, objects, [](const WorkerEntry&) { return true; }) || state.activity_count > 0)
+    return;
+  WorkerEntry* largest = nullptr;
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (state.is_usable(worker) && (largest == nullptr || worker.capacity_bytes > largest->capacity_bytes))
+      largest = &worker;
+  }
+  if (largest != nullptr)
+    spill_replicas(state, *largest, count_absent_bytes(job, objects, *largest), list_keys(job, objects));
 }
 
 void record_storage_success(State& state, Job& job, StorageKind kind, const WorkerEntry& worker) {
@@ -203,7 +234,13 @@ void handle_storage_finished(State& state, WorkerEntry& worker, const pb::Storag
   const bool has_succeeded = message.failure() == pb::StorageFinished::FAILURE_NONE;
   Job* job = state.find_live_job(get_job_id(order.key));
   if (job != nullptr && has_succeeded) record_storage_success(state, *job, order.kind, worker);
-  finish_stored_copy(state, order, has_succeeded);
+  if (order.kind == StorageKind::kCopy) {
+    finish_stored_copy(state, order, has_succeeded);
+  } else if (is_latest && has_succeeded) {
+    finish_export(state, *job, order);
+  } else if (is_latest && message.failure() == pb::StorageFinished::FAILURE_SUPERSEDED) {
+    return fail_superseded_job(state, *job, message.message());
+  }
   if (!is_latest || has_succeeded) return;
   // A replica that was deleted on purpose is no failure of the worker.
   const auto is_present = [&](ObjectIndex object) { return worker.has_present_replica(job->get_key(object)); };
@@ -231,6 +268,7 @@ void cancel_storage_orders(State& state, WorkerEntry& worker) {
 void schedule_storage_retries(State& state) {
   StorageState& storage = state.storage;
   for (const auto& [prefix, deletes] : storage.deletes) storage.due_deletes.insert(prefix);
+  storage.unexported_tasks.merge(std::exchange(storage.export_retries, {}));
   for (const JobId id : std::exchange(storage.active_jobs, {})) {
     Job* job = state.find_live_job(id);
     if (job == nullptr) continue;

@@ -21,9 +21,11 @@ bool claim_write(State& state, Job& job, StorageKind kind, uint32_t index, Worke
                  std::span<const ObjectIndex> objects);
 // Registers `order`, whose message the caller sends, and returns its id.
 uint64_t add_storage_order(State& state, WorkerEntry& worker, StorageOrder order);
-// Starts to download the missing `objects` to a worker that has space for them and has had no failure of `kind`.
-// Returns whether they are on their way to such a worker.
+// Starts to download the missing `objects`, which must ascend, to a worker that has space for them and has had no
+// failure of `kind`. Returns whether they are on their way to such a worker.
 bool copy_to_unfailed_worker(State& state, Job& job, StorageKind kind, std::span<const ObjectIndex> objects);
+// Works towards replicas of all `objects` on one worker, and spills other objects if the disks are full.
+void gather_replicas(State& state, Job& job, std::span<const ObjectIndex> objects);
 
 void record_storage_success(State& state, Job& job, StorageKind kind, const WorkerEntry& worker);
 void record_storage_failure(State& state, Job& job, StorageKind kind, const WorkerEntry& worker,

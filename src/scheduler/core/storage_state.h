@@ -69,6 +69,8 @@ struct StorageState {
   absl::btree_set<std::string> due_deletes;                 // An order for these prefixes may be possible now.
   absl::btree_set<JobId> active_jobs;                       // They have queues or restores.
   absl::btree_set<std::tuple<JobId, StorageKind, WorkerIndex>> due_queues;  // These may be able to advance.
+  absl::btree_set<Key> unexported_tasks;                                    // These may need an export.
+  absl::btree_set<Key> export_retries;  // These need one, and no worker could start it.
   uint64_t next_order_id = 1;
 
   std::vector<std::string> list_prefixes(JobId job) const {

@@ -63,27 +63,11 @@ void remove_stored_copy(State& state, Job& job, ObjectIndex object) {
   state.worklists.underreplicated_objects.push_back(key);
 }
 
-// Only a worker can serve a collector, export a result or protect an exported result of rerun=never.
+// Only a worker can serve a collector, or protect an exported result of rerun=never.
 bool needs_restored_replica(const Job& job, ObjectIndex object) {
   return job.objects[object].present_count == 0 && job.objects[object].is_available &&
-         (job.is_pending_result(object) || (!job.is_stored_durably(object) && is_retained(job, object)));
-}
-
-void restore_replica(State& state, Job& job, ObjectIndex object) {
-  if (copy_to_unfailed_worker(state, job, StorageKind::kDownload, {&object, 1})) return;
-  // The disks are full, or the storage fails on every worker.
-  WorkerEntry* largest = nullptr;
-  for (const WorkerIndex index : state.live_workers) {
-    WorkerEntry& worker = state.get_worker(index);
-    if (!state.is_usable(worker) || worker.capacity_bytes < job.get_size(object)) continue;
-    const bool has_space = worker.replicas.contains(job.get_key(object)) ||
-                           make_space(state, worker, job.get_size(object), EvictionCost::kNone);
-    if (has_space && can_download_stored_copy(state, job, object, worker))
-      return download_from_any_source(state, job, object, worker);
-    if (has_space) return;
-    if (largest == nullptr || worker.capacity_bytes > largest->capacity_bytes) largest = &worker;
-  }
-  if (largest != nullptr && state.activity_count == 0) spill_replicas(state, *largest, job.get_size(object), {});
+         ((job.is_pending_result(object) && !job.exports_results()) ||
+          (!job.is_stored_durably(object) && is_retained(job, object)));
 }
 
 // Returns the rank of the first open task that reads `object`, or kNone.
@@ -116,8 +100,7 @@ bool can_download_stored_copy(const State& state, const Job& job, ObjectIndex ob
 }
 
 bool awaits_delivery(const State& state, const Job& job, ObjectIndex object) {
-  return job.is_pending_result(object) && job.objects[object].is_available &&
-         (job.exports_results() || job.has_collector(state.now));
+  return job.is_pending_result(object) && job.objects[object].is_available && job.has_collector(state.now);
 }
 
 bool request_stored_copy(State& state, Job& job, ObjectIndex object) {
@@ -201,7 +184,7 @@ void restore_replicas(State& state, Job& job) {
     if (std::ranges::any_of(job.objects[object].holders, is_receiving) ||
         (job.is_stored_durably(object) && !awaits_delivery(state, job, object)))
       continue;
-    restore_replica(state, job, object);
+    gather_replicas(state, job, {&object, 1});
     if (std::ranges::none_of(job.objects[object].holders, is_receiving)) return;
   }
 }

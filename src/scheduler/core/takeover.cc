@@ -316,7 +316,10 @@ void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, T
               outputs);
   const bool is_delivered = has_delivered_results(job, task, held_job, source);
   for (const ObjectIndex output : job.get_outputs(task)) {
-    if (is_delivered && job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kDelivered);
+    if (is_delivered && job.graph->is_result(output)) {
+      set_delivery(state, job, output, Delivery::kDelivered);
+      if (job.exports_results()) mark_exported(state, job, output);
+    }
     if (job.objects[output].reference_count > 0) state.worklists.lost_objects.push_back(job.get_key(output));
   }
 }

@@ -33,6 +33,7 @@ void change_open_count(State& state, Job& job, TaskIndex task, bool is_added) {
 void update_collectable(State& state, Job& job, ObjectIndex object) {
   if (job.objects[object].is_available && job.is_pending_result(object)) {
     job.collectable_results.insert(object);
+    if (job.exports_results()) state.storage.unexported_tasks.insert(job.get_key(job.graph->get_producer(object)));
   } else {
     job.collectable_results.erase(object);
   }
@@ -82,6 +83,7 @@ void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std
   if (previous.state == TaskState::kPending && row.state == TaskState::kAssigned) job.space_wait = {};
   if (previous.state == TaskState::kSaving) state.saving_tasks.erase(job.get_key(task));
   if (row.state == TaskState::kSaving) state.saving_tasks.insert(job.get_key(task));
+  if (job.lacks_check_receipt(task)) state.storage.unexported_tasks.insert(job.get_key(task));
   refresh_readiness(job, task);
   state.notify_change({Change::kTaskChanged, job.get_key(task)});
   if (row.has_omitted_outputs() && !previous.has_omitted_outputs()) {
