@@ -56,6 +56,7 @@ demo: handoff
 
 test: all
 	@$(INSTALL_DEPENDENCIES) demo test
+	@packaging/install-test-servers
 	$(MAKE) --jobs $(SUITE_JOBS) --keep-going --output-sync --no-print-directory RUNS_SUITES=1 $(SUITES)
 
 unit-suite:
@@ -78,7 +79,7 @@ lint: all
 	$(RUFF) check .
 	$(RUFF) format --check .
 	$(LIST_FILES) | xargs grep --files-with-matches '^#!/usr/bin/env bash' | xargs shellcheck
-	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py') tests/integration/harness.py \
+	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py') tests/integration/harness.py tests/integration/object_store.py \
 	  tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
 	$(LIST_FILES) 'examples/*.py' | xargs --max-args 1 $(PYTHON) -m mypy
 	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*')

@@ -1,9 +1,12 @@
-"""Isolates concurrent tests from each other's CPU load, and deletes their files."""
+"""Isolates concurrent tests from each other's CPU load, deletes their files, and starts their S3 servers."""
 
 import os
+from collections.abc import Iterator
+from contextlib import closing
 
 import pytest
 from harness import delete_test_files
+from object_store import SKIP_REASON, Bucket, S3Server, is_installable
 
 HAS_FAILED = pytest.StashKey[bool]()
 
@@ -25,3 +28,22 @@ def pytest_runtest_makereport(item, call):
     item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
     if call.when == "teardown" and not item.stash[HAS_FAILED] and "tmp_path" in item.funcargs:
         delete_test_files(item.funcargs["tmp_path"])
+
+
+@pytest.fixture(scope="session")
+def minio_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Server]:
+    if not is_installable("minio"):
+        pytest.skip(SKIP_REASON)
+    directory = tmp_path_factory.mktemp("minio")
+    with closing(S3Server("minio", directory)) as server:
+        yield server
+    delete_test_files(directory)
+
+
+@pytest.fixture
+def bucket(minio_server: S3Server, monkeypatch: pytest.MonkeyPatch) -> Iterator[Bucket]:
+    """An empty bucket, which the clusters that are created later reach through its proxy."""
+    with closing(Bucket(minio_server)) as bucket:
+        for name, value in bucket.environment.items():
+            monkeypatch.setenv(name, value)
+        yield bucket

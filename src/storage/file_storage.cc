@@ -110,10 +110,15 @@ class DirectoryLister {
   absl::flat_hash_set<std::tuple<uint32_t, uint32_t, uint64_t>> ancestors_;
 };
 
+// The name of `path` may be too long for a suffix.
+std::string get_temporary_prefix(const fs::path& path) {
+  return fmt::format(".partial-{:016x}-", hash_bytes(path.filename().native()).low);
+}
+
 // Calls `write_contents` for a temporary file beside `url`, and then renames or links it.
 absl::Status publish_file(std::string_view url, bool replaces, absl::FunctionRef<absl::Status(int)> write_contents) {
   HANDOFF_ASSIGN_OR_RETURN(const fs::path path, parse_path(url));
-  const fs::path temporary_path = path.parent_path() / (".partial-" + generate_random_hex(8));
+  const fs::path temporary_path = path.parent_path() / (get_temporary_prefix(path) + generate_random_hex(8));
   absl::Status status = [&] {
     HANDOFF_RETURN_IF_ERROR(make_synced_directories(path.parent_path()));
     HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file,
@@ -246,10 +251,8 @@ absl::Status FileStorage::write_object(std::string_view url, std::string_view co
 
 absl::Status FileStorage::create_object(std::string_view url, std::string_view contents) {
   const absl::Status status = publish_file(url, false, [&](int target) { return write_all(target, contents); });
-  if (!absl::IsAlreadyExists(status)) return status;
   // NFS reports EEXIST for a link whose first reply was lost.
-  const absl::StatusOr<std::string> existing_contents = read_object(url);
-  return existing_contents.ok() && *existing_contents == contents ? absl::OkStatus() : status;
+  return absl::IsAlreadyExists(status) ? check_own_contents(url, contents) : status;
 }
 
 absl::Status FileStorage::remove_objects(std::span<const std::string> urls) {
@@ -259,6 +262,19 @@ absl::Status FileStorage::remove_objects(std::span<const std::string> urls) {
     if (::unlink(path.c_str()) != 0 && errno != ENOENT && errno != ENOTDIR)
       return convert_file_error(make_errno_status(errno, "unlink"), url);
   }
+  return absl::OkStatus();
+}
+
+absl::Status FileStorage::remove_upload(std::string_view url) {
+  HANDOFF_ASSIGN_OR_RETURN(const fs::path path, parse_path(url));
+  const std::string directory_url = convert_to_url(path.parent_path().native());
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries,
+                           list_objects(join_url(directory_url, get_temporary_prefix(path)), {}));
+  std::vector<std::string> urls;
+  for (const ObjectInfo& entry : entries) urls.push_back(join_url(directory_url, entry.name));
+  urls.emplace_back(url);
+  HANDOFF_RETURN_IF_ERROR(remove_objects(urls));
+  ::rmdir(path.parent_path().c_str());
   return absl::OkStatus();
 }
 

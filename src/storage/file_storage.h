@@ -18,6 +18,7 @@ class FileStorage final : public Storage {
   absl::Status write_object(std::string_view url, std::string_view contents) override;
   absl::Status create_object(std::string_view url, std::string_view contents) override;
   absl::Status remove_objects(std::span<const std::string> urls) override;
+  absl::Status remove_upload(std::string_view url) override;
   absl::Status remove_directory(std::string_view directory_url) override;
 };
 

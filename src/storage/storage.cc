@@ -1,12 +1,12 @@
 #include "storage/storage.h"
 
-#include <fmt/format.h>
-
 #include <map>
 
 #include "base/file.h"
 #include "storage/file_storage.h"
-#include "storage/url.h"
+#include "storage/http_storage.h"
+#include "storage/s3_storage.h"
+#include "storage/storage_errors.h"
 
 namespace handoff {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 // Passes each call to the backend of its URL's scheme.
 class StorageRouter final : public Storage {
  public:
-  explicit StorageRouter(StorageConfig config) : config_(std::move(config)) {}
+  explicit StorageRouter(StorageConfig config) : http_(config), s3_(std::move(config)) {}
 
   absl::StatusOr<ObjectInfo> stat_object(std::string_view url) override {
     return call_backend(&Storage::stat_object, url);
@@ -35,6 +35,7 @@ class StorageRouter final : public Storage {
   absl::Status create_object(std::string_view url, std::string_view contents) override {
     return call_backend(&Storage::create_object, url, contents);
   }
+  absl::Status remove_upload(std::string_view url) override { return call_backend(&Storage::remove_upload, url); }
   absl::Status remove_directory(std::string_view url) override { return call_backend(&Storage::remove_directory, url); }
 
   absl::Status remove_objects(std::span<const std::string> urls) override {
@@ -52,7 +53,8 @@ class StorageRouter final : public Storage {
   absl::StatusOr<Storage*> find_backend(std::string_view text) {
     HANDOFF_ASSIGN_OR_RETURN(const Url url, parse_url(text));
     if (url.scheme == UrlScheme::kFile) return &files_;
-    return absl::InvalidArgumentError(fmt::format("{}: only file:// URLs are supported", describe_url(text)));
+    if (url.scheme == UrlScheme::kS3) return &s3_;
+    return &http_;
   }
 
   template <typename Result, typename... Parameters, typename... Arguments>
@@ -62,8 +64,9 @@ class StorageRouter final : public Storage {
     return (backend->*method)(url, arguments...);
   }
 
-  const StorageConfig config_;
   FileStorage files_;
+  HttpStorage http_;
+  S3Storage s3_;
 };
 
 }  // namespace
@@ -85,6 +88,12 @@ absl::StatusOr<FileDigest> Storage::download_file(std::string_view url, const Do
                              return write_all(descriptor, bytes);
                            }));
   return FileDigest{info.size_bytes, hasher.get_checksum()};
+}
+
+absl::Status Storage::check_own_contents(std::string_view url, std::string_view contents) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::string existing_contents, read_object(url));
+  if (existing_contents == contents) return absl::OkStatus();
+  return make_storage_error(absl::StatusCode::kAlreadyExists, url, "it exists");
 }
 
 std::shared_ptr<Storage> make_storage(StorageConfig config) {

@@ -90,6 +90,10 @@ class Storage {
   // A missing object is not an error.
   virtual absl::Status remove_objects(std::span<const std::string> urls) = 0;
 
+  // Removes whatever an interrupted upload_file to `url` may have left: the object, its incomplete uploads or temporary
+  // files, and the file's directory if that is then empty.
+  virtual absl::Status remove_upload(std::string_view url) = 0;
+
   // Removes everything below `directory_url`, with its incomplete uploads. The root of a bucket or of the file system
   // is kInvalidArgument.
   virtual absl::Status remove_directory(std::string_view directory_url) = 0;
@@ -99,6 +103,10 @@ class Storage {
 
   // Writes an object at the offset of `descriptor`, without a sync, and returns its digest.
   absl::StatusOr<FileDigest> download_file(std::string_view url, const DownloadOptions& options, int descriptor);
+
+ protected:
+  // Returns the result of a create_object that has found an object: OK if that has `contents`.
+  absl::Status check_own_contents(std::string_view url, std::string_view contents);
 };
 
 // Returns a Storage for all schemes. It does no I/O before its first call. Share one, because it keeps connections and

@@ -3,22 +3,14 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <cstdlib>
 #include <filesystem>
 
 #include "base/file.h"
+#include "storage/environment_variables.h"
 #include "storage/url.h"
 
 namespace handoff {
 namespace {
-
-// Returns the first value of the variables `names` that is not empty.
-std::string get_first_variable(std::initializer_list<const char*> names) {
-  for (const char* name : names) {
-    if (const char* value = std::getenv(name); value != nullptr && *value != '\0') return value;
-  }
-  return "";
-}
 
 BucketConfig read_variables() {
   return {.endpoint = get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}),

@@ -14,6 +14,8 @@ struct S3Credentials {
   std::string access_key_id;  // Empty: requests are not signed, which suffices for a public bucket.
   std::string secret_access_key;
   std::string session_token;
+
+  bool operator==(const S3Credentials&) const = default;
 };
 
 struct BucketConfig {

@@ -12,6 +12,12 @@ inline absl::Status make_storage_error(absl::StatusCode code, std::string_view u
   return {code, fmt::format("{}: {}", describe_url(url), cause)};
 }
 
+// Prefixes the message of an error with `url`, unless it starts with that already.
+inline absl::Status add_url(const absl::Status& status, std::string_view url) {
+  if (status.ok() || get_message(status).starts_with(describe_url(url))) return status;
+  return make_storage_error(status.code(), url, get_message(status));
+}
+
 inline absl::Status describe_changed_version(std::string_view url, std::string_view expected_version) {
   return make_storage_error(absl::StatusCode::kFailedPrecondition, url,
                             fmt::format("it has changed and no longer has version={}", expected_version));

@@ -1,1 +1,2 @@
 add_handoff_test(storage handoff_storage)
+target_compile_definitions(storage_test PRIVATE SERVER_SCRIPT="${PROJECT_SOURCE_DIR}/tests/integration/object_store.py")

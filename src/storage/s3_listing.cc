@@ -1,0 +1,78 @@
+#include "storage/s3_listing.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "storage/parallel_calls.h"
+#include "storage/ranged_download.h"
+#include "storage/s3_upload.h"
+#include "storage/storage_errors.h"
+
+namespace handoff {
+namespace {
+
+// XML cannot hold every key, so a listing is requested with escapes, in which a blank is a plus sign. A server that
+// ignores the request does not echo it.
+std::string decode_key(const XmlElement& listing, std::string_view text) {
+  std::string key(text);
+  if (listing.get_text("EncodingType") != "url") return key;
+  std::ranges::replace(key, '+', ' ');
+  return unescape_url_text(key);
+}
+
+ObjectInfo describe_contents(const XmlElement& contents) {
+  ObjectInfo info;
+  const std::string_view size_text = contents.get_text("Size");
+  std::from_chars(size_text.data(), size_text.data() + size_text.size(), info.size_bytes);
+  info.change_stamp = info.version = remove_quotes(contents.get_text("ETag"));
+  if (absl::Time time;
+      absl::ParseTime(absl::RFC3339_full, std::string(contents.get_text("LastModified")), &time, nullptr))
+    info.changed_at_ns = info.modified_at_ns = absl::ToUnixNanos(time);
+  return info;
+}
+
+}  // namespace
+
+absl::StatusOr<S3Page> request_page(S3Client& client, std::string_view prefix_url,
+                                    std::map<std::string, std::string> query) {
+  HANDOFF_ASSIGN_OR_RETURN(const Url prefix, parse_url(prefix_url));
+  query.insert({{"encoding-type", "url"}, {"list-type", "2"}, {"prefix", prefix.path}});
+  HANDOFF_ASSIGN_OR_RETURN(const XmlElement listing,
+                           client.request_xml({.url = std::string(prefix_url), .is_for_bucket = true, .query = query}));
+  S3Page page;
+  const bool is_truncated = listing.get_text("IsTruncated") == "true";
+  if (is_truncated) page.continuation_token = listing.get_text("NextContinuationToken");
+  if (listing.name != "ListBucketResult" || (is_truncated && page.continuation_token.empty())) {
+    return make_storage_error(absl::StatusCode::kPermissionDenied, prefix_url,
+                              "the endpoint has not answered as S3 does to ListObjectsV2");
+  }
+  for (const XmlElement& element : listing.children) {
+    if (element.name != "Contents" && element.name != "CommonPrefixes") continue;
+    ObjectInfo info = describe_contents(element);
+    info.name = decode_key(listing, element.get_text(element.name == "Contents" ? "Key" : "Prefix"));
+    info.is_directory = info.name.ends_with('/');
+    if (info.name.starts_with(prefix.path)) page.entries.push_back(std::move(info));
+  }
+  return page;
+}
+
+absl::Status abort_listed_uploads(S3Client& client, std::string_view url) {
+  HANDOFF_ASSIGN_OR_RETURN(const Url prefix, parse_url(url));
+  S3Request request{
+      .url = std::string(url), .is_for_bucket = true, .query = {{"prefix", prefix.path}, {"uploads", ""}}};
+  for (bool is_truncated = true; is_truncated;) {
+    HANDOFF_ASSIGN_OR_RETURN(const XmlElement listing, client.request_xml(request));
+    HANDOFF_RETURN_IF_ERROR(run_until_error(listing.children.size(), kSmallRequestConcurrency, [&](size_t index) {
+      const XmlElement& upload = listing.children[index];
+      const std::string_view key = upload.get_text("Key");
+      if (url.ends_with('/') ? !key.starts_with(prefix.path) : key != prefix.path) return absl::OkStatus();
+      return abort_upload(client, fmt::format("s3://{}/{}", prefix.authority, key), upload.get_text("UploadId"));
+    }));
+    is_truncated = listing.get_text("IsTruncated") == "true";
+    request.query["key-marker"] = listing.get_text("NextKeyMarker");
+    request.query["upload-id-marker"] = listing.get_text("NextUploadIdMarker");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace handoff
