@@ -62,10 +62,18 @@ class Fleet:
         else:
             sys.exit(f"fault kind={fault.kind} needs --simulator")
 
-    def start_process(self, *arguments: object, prefix: Sequence[str] = (), **options: Any) -> subprocess.Popen[bytes]:
+    def start_process(
+        self, *arguments: object, prefix: Sequence[str] = (), stdout: int | None = None
+    ) -> subprocess.Popen[bytes]:
         with open(self.directory / "log", "a") as log:
-            command = [*prefix, self.arguments.binary, "--access", self.directory / "access", *map(str, arguments)]
-            self.processes.append(subprocess.Popen(command, **{"stdout": log, "stderr": log} | options))
+            command = [
+                *prefix,
+                self.arguments.binary.resolve(),
+                "--access",
+                self.directory / "access",
+                *map(str, arguments),
+            ]
+            self.processes.append(subprocess.Popen(command, stdout=stdout or log, stderr=log))
         return self.processes[-1]
 
     def start_scheduler(self) -> None:

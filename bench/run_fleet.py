@@ -9,7 +9,6 @@ With --simulator, the night has its real durations and sizes.
 from __future__ import annotations
 
 import argparse
-import os
 import re
 import shlex
 import subprocess
@@ -74,7 +73,7 @@ def main() -> int:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("scenario", choices=SCENARIOS, metavar="SCENARIO")
-    parser.add_argument("--binary", type=os.path.abspath, default=BENCH_DIRECTORY.parent / "build" / "handoff")
+    parser.add_argument("--binary", type=Path, default=BENCH_DIRECTORY.parent / "build" / "handoff")
     parser.add_argument("--simulator", help="path of handoff_simulator")
     parser.add_argument(
         "--generator", type=shlex.split, help="a command that takes generate_night.py's --program, --seed and scales"

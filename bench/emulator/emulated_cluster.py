@@ -9,6 +9,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterable, Iterator
@@ -29,6 +30,7 @@ class EmulatedCluster:
         self.access_file = directory / "access"
         self._timeout_seconds = timeout_seconds
         self._processes: dict[str, subprocess.Popen[str]] = {}
+        self._emulator_lock = threading.Lock()
         self._scheduler_arguments: tuple[object, ...] = ()
         # By scheduler name. Bound and never listening, so a port stays reserved while its scheduler is down.
         self._reserved_sockets = {f"scheduler-{index}": socket.socket() for index in range(scheduler_count)}
@@ -55,6 +57,18 @@ class EmulatedCluster:
         environment = os.environ | {"HANDOFF_ACCESS": str(self.access_file)}
         command = [str(BINARY), *map(str, arguments)]
         return subprocess.check_output(command, env=environment, text=True, timeout=self._timeout_seconds)
+
+    def measure_command(self, *arguments: object) -> tuple[str, float, int]:
+        """Runs a handoff command, and returns its stdout, its wall time in seconds and its peak memory in bytes."""
+        start_time = time.monotonic()
+        command = [str(BINARY), "--access", str(self.access_file), *map(str, arguments)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            assert process.stdout is not None
+            output = process.stdout.read()
+            _, status, usage = os.wait4(process.pid, 0)
+        if status != 0:
+            raise subprocess.CalledProcessError(os.waitstatus_to_exitcode(status), command)
+        return output, time.monotonic() - start_time, 1024 * usage.ru_maxrss
 
     def start_scheduler(self, *arguments: object) -> None:
         """Starts each scheduler that does not run. Returns once one answers and the others have caught up."""
@@ -104,11 +118,20 @@ class EmulatedCluster:
         """Returns the emulator's own counts, and the latencies since the previous report."""
         emulator = self._processes["emulator"]
         assert emulator.stdin is not None and emulator.stdout is not None
-        print(command, file=emulator.stdin, flush=True)
-        return dict(json.loads(emulator.stdout.readline()))
+        with self._emulator_lock:
+            print(command, file=emulator.stdin, flush=True)
+            return dict(json.loads(emulator.stdout.readline()))
 
     def kill_workers(self, indexes: Iterable[int]) -> None:
-        self.take_worker_report(" ".join(["kill", *map(str, indexes)]))
+        self.send_worker_command("kill", indexes)
+
+    def send_worker_command(self, command: str, indexes: Iterable[int]) -> None:
+        """`command` is join, kill, silence or drain."""
+        self.take_worker_report(" ".join([command, *map(str, indexes)]))
+
+    def get_emulator_cpu_seconds(self) -> float:
+        fields = Path(f"/proc/{self._processes['emulator'].pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
     def submit(self, job_path: Path) -> int:
         return int(self.run("submit", job_path))

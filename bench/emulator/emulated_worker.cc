@@ -54,11 +54,17 @@ void EmulatedWorker::kill() {
   apply_effect(worker::Disconnect{});
 }
 
+void EmulatedWorker::start_drain() {
+  deliver_event(worker::DrainRequested{});
+  advance();
+}
+
 void EmulatedWorker::deliver_event(worker::Event event) {
   state_machine_.handle_event(get_time_us(), std::move(event));
 }
 
 void EmulatedWorker::receive_frame(std::string_view payload) {
+  if (member_.is_killed) return;
   worker::FrameReceived event;
   HANDOFF_CHECK(event.frame.ParseFromArray(payload.data(), payload.size()), "size={}", payload.size());
   for (const pb::SchedulerMessage& message : event.frame.messages()) {
@@ -146,6 +152,7 @@ void EmulatedWorker::apply_effect(const worker::StartAttempt& effect) {
   Sandbox& sandbox = sandboxes_.at(effect.sandbox);
   sandbox.is_running = true;
   ++fleet_.started_attempt_count;
+  ++member_.running_attempt_count;
   member_.has_started_attempt = true;
   const pb::Assign& assign = *sandbox.assign;
   // From 0.5 to 1.5 times the mean, so that the workers do not report in lockstep.
@@ -164,6 +171,8 @@ void EmulatedWorker::apply_effect(const worker::KillAttempt& effect) {
 void EmulatedWorker::finish_attempt(worker::SandboxId id, pb::Outcome outcome) {
   const auto entry = sandboxes_.find(id);
   if (entry == sandboxes_.end() || !std::exchange(entry->second.is_running, false)) return;
+  --member_.running_attempt_count;
+  if (outcome == pb::OUTCOME_SUCCEEDED) ++fleet_.finished_attempt_count;
   worker::AttemptExited event{.sandbox = id};
   event.exit.set_outcome(outcome);
   event.exit.set_exit_code(outcome == pb::OUTCOME_FAILED);
@@ -248,6 +257,7 @@ void EmulatedWorker::apply_effect(const worker::ScanDisk&) {
 void EmulatedWorker::apply_effect(const worker::Log& effect) { log_debug("{}: {}", name_, effect.line); }
 
 void EmulatedWorker::apply_effect(const worker::Exit& effect) {
+  ++(effect.exit_code == 0 ? fleet_.complete_drain_count : fleet_.incomplete_drain_count);
   log_info("{} exits with code {}: {}", name_, effect.exit_code, effect.message);
   kill();
 }

@@ -22,6 +22,10 @@ class EmulatedWorker {
 
   // Stops for good, as a killed process does.
   void kill();
+  // Stops for good without closing its connection, as a machine without power does.
+  void silence() { member_.is_killed = true; }
+  // Does what SIGTERM makes a worker do.
+  void start_drain();
 
  private:
   struct Sandbox {

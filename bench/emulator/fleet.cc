@@ -27,15 +27,34 @@ std::string Fleet::take_report() {
   const auto get_quantile_ms = [&](double quantile) {
     return latencies_us.empty() ? 0.0 : latencies_us[quantile * (latencies_us.size() - 1)] / 1000.0;
   };
-  uint64_t stored_bytes = 0;
-  for (const Member& member : members) stored_bytes += member.is_killed ? 0 : member.stored_bytes.load();
-  const auto used_count = std::ranges::count_if(members, &Member::has_started_attempt);
-  return fmt::format(R"({{"started_attempt_count":{},"used_worker_count":{},"welcome_count":{},"stored_bytes":{},)"
-                     R"("lapsed_lease_count":{},"max_assignment_gap_ms":{},)"
-                     R"("ack_p50_ms":{},"ack_p99_ms":{},"ack_max_ms":{}}})",
-                     started_attempt_count.load(), used_count, welcome_count.load(), stored_bytes,
-                     lapsed_lease_count.load(), assignment_gap_ms, get_quantile_ms(0.5), get_quantile_ms(0.99),
-                     get_quantile_ms(1));
+  uint64_t stored_bytes = 0, sent_bytes = 0, running_count = 0, idle_count = 0;
+  for (const Member& member : members) {
+    sent_bytes += member.sent_bytes;
+    if (member.is_killed) continue;
+    stored_bytes += member.stored_bytes;
+    running_count += member.running_attempt_count;
+    idle_count += member.has_started_attempt && member.running_attempt_count == 0 ? 1 : 0;
+  }
+  const std::pair<std::string_view, double> figures[] = {
+      {"started_attempt_count", started_attempt_count},
+      {"running_attempt_count", running_count},
+      {"finished_attempt_count", finished_attempt_count},
+      {"used_worker_count", std::ranges::count_if(members, &Member::has_started_attempt)},
+      {"idle_worker_count", idle_count},  // Of those that are alive and have run an attempt.
+      {"welcome_count", welcome_count},
+      {"complete_drain_count", complete_drain_count},
+      {"incomplete_drain_count", incomplete_drain_count},
+      {"stored_bytes", stored_bytes},
+      {"sent_bytes", sent_bytes},
+      {"lapsed_lease_count", lapsed_lease_count},
+      {"max_assignment_gap_ms", assignment_gap_ms},
+      {"ack_p50_ms", get_quantile_ms(0.5)},
+      {"ack_p99_ms", get_quantile_ms(0.99)},
+      {"ack_max_ms", get_quantile_ms(1)}};
+  std::string report;
+  for (const auto& [name, value] : figures)
+    report += fmt::format(R"({}"{}":{})", report.empty() ? "{" : ",", name, value);
+  return report + "}";
 }
 
 }  // namespace handoff

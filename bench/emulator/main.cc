@@ -6,8 +6,10 @@
 #include <asio/post.hpp>
 #include <deque>
 #include <iostream>
+#include <optional>
 #include <thread>
 
+#include "base/check.h"
 #include "base/file.h"
 #include "collector.h"
 #include "emulated_worker.h"
@@ -17,14 +19,24 @@ namespace {
 
 constexpr char kDescription[] =
     "Runs emulated workers until the end of stdin. Each line of stdin is answered with one line of JSON statistics; "
-    "the line `kill INDEX...` first kills those workers.";
+    "the line `COMMAND INDEX...` first applies `join`, `kill`, `silence` or `drain` to those workers.";
+
+void apply_command(const std::string& command, std::optional<EmulatedWorker>& worker, asio::io_context& io_context,
+                   Fleet& fleet, uint32_t index) {
+  HANDOFF_CHECK(worker.has_value() != (command == "join"), "command={} does not apply to index={}", command, index);
+  if (command == "kill") return worker->kill();
+  if (command == "silence") return worker->silence();
+  if (command == "drain") return worker->start_drain();
+  HANDOFF_CHECK(command == "join", "command={} is unknown", command);
+  worker.emplace(io_context, fleet, index);
+}
 
 int run_fleet(Fleet& fleet, uint32_t thread_count) {
   std::deque<asio::io_context> io_contexts;
   while (io_contexts.size() < thread_count) io_contexts.emplace_back(1);
-  std::deque<EmulatedWorker> workers;
+  std::vector<std::optional<EmulatedWorker>> workers(fleet.members.size());
   for (uint32_t index = 0; index < fleet.options.worker_count; ++index) {
-    workers.emplace_back(io_contexts[index % thread_count], fleet, index);
+    workers[index].emplace(io_contexts[index % thread_count], fleet, index);
   }
   std::vector<std::jthread> threads;
   if (fleet.options.has_collector) threads.emplace_back(run_emulated_collector, std::cref(fleet));
@@ -38,9 +50,11 @@ int run_fleet(Fleet& fleet, uint32_t thread_count) {
 
   for (std::string line; std::getline(std::cin, line);) {
     std::istringstream words(line);
-    if (std::string command; words >> command && command == "kill") {
+    if (std::string command; words >> command) {
       for (uint32_t index; words >> index;) {
-        asio::post(io_contexts[index % thread_count], [&worker = workers.at(index)] { worker.kill(); });
+        asio::io_context& io_context = io_contexts[index % thread_count];
+        asio::post(io_context,
+                   [&, command, index] { apply_command(command, workers.at(index), io_context, fleet, index); });
       }
     }
     std::cout << fleet.take_report() << "\n" << std::flush;
@@ -56,6 +70,7 @@ int run_emulator(int argument_count, char** arguments) {
   app.option_defaults()->always_capture_default();
   app.add_option("--access", access_path, "The access file")->envname("HANDOFF_ACCESS")->required();
   app.add_option("--workers", options.worker_count, "Number of workers");
+  app.add_option("--spare-workers", options.spare_worker_count, "Further workers, which wait for `join`");
   app.add_option("--threads", thread_count, "Number of threads that run them")->check(CLI::PositiveNumber);
   app.add_option("--cpus", options.cpus, "CPUs of each worker");
   app.add_option("--disk-limit", options.disk_limit_bytes, "Of each worker")->transform(CLI::AsSizeValue(true));

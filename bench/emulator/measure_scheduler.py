@@ -18,68 +18,17 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
 
-from emulated_cluster import REPOSITORY, EmulatedCluster
+import mass_events
+from emulated_cluster import EmulatedCluster
+from scenario_setup import MIB, Figures, Setup, summarize_process
 
-MIB = 1 << 20
 SHAPES = ("full", "random-order", "broadcast", "chains", "splits", "barriers", "hot-objects", "stragglers", "stencil")
-Figures = dict[str, object]
-
-
-@dataclass
-class Setup:
-    """What a scenario runs on. The scheduler and the workers are not started yet."""
-
-    cluster: EmulatedCluster
-    job_directory: Path
-    scale: float
-    seed: int
-
-    @property
-    def worker_count(self) -> int:
-        return round(400 * self.scale)
-
-    def start_cluster(self, *scheduler_arguments: str, task_ms: int = 0) -> None:
-        self.cluster.start_scheduler(*scheduler_arguments)
-        self.cluster.start_workers(self.worker_count, "--task-ms", task_ms)
-
-    def generate_job(self, arguments: str = "") -> Path:
-        """Returns the full workload, or the campaign for these arguments of generate_campaign.py."""
-        arguments = arguments or f"--cohorts {round(5000 * self.scale)} --outputs-per-region 2 --batch-size 25"
-        return self.run_generator("generate_campaign.py", arguments)
-
-    def run_generator(self, script: str, arguments: str) -> Path:
-        words = [*arguments.split(), "--seed", str(self.seed)]
-        path = self.job_directory / ("-".join(word.lstrip("-") for word in words) + ".jsonl")
-        if not path.exists():
-            with path.with_suffix(".tmp").open("w") as stream:
-                generator = REPOSITORY / "bench" / script
-                subprocess.run([sys.executable, generator, "--program", "/bin/task", *words], stdout=stream, check=True)
-            path.with_suffix(".tmp").rename(path)
-        return path
-
-    def submit_job(self) -> tuple[int, int]:
-        """Returns the id and the task count of the full workload."""
-        job_id = self.cluster.submit(self.generate_job())
-        return job_id, sum(self.cluster.get_status(job_id)["task_counts"].values())
 
 
 def count_updates(metrics: dict[str, float]) -> float:
     return metrics["location_updates_total"] + metrics["reference_updates_total"]
-
-
-def summarize_process(cluster: EmulatedCluster) -> Figures:
-    metrics = cluster.get_metrics()
-    return {
-        "cpu_s": metrics["process_cpu_seconds_total"],
-        "loop_cpu_s": metrics["loop_cpu_seconds_total"],
-        "peak_memory_mib": metrics["process_peak_memory_bytes"] / MIB,
-        "longest_turn_ms": 1000 * metrics["loop_longest_turn_seconds"],
-        "longest_turn_cpu_ms": 1000 * metrics["loop_longest_turn_cpu_seconds"],
-        "snapshot_count": metrics["journal_snapshots_total"],
-    }
 
 
 def summarize_sessions(cluster: EmulatedCluster, worker_count: int) -> Figures:
@@ -106,9 +55,12 @@ def measure_window(cluster: EmulatedCluster, warmup_seconds: float, seconds: flo
 def measure_throughput(setup: Setup) -> Figures:
     """Updates per second, CPU, memory and the longest turn of a whole job of instant tasks, with a 5 ms fsync."""
     setup.start_cluster("--fsync-delay", "5ms")
-    status = setup.cluster.wait_for_job(setup.submit_job()[0])
+    job_id, task_count = setup.submit_job()
+    status, metrics = setup.cluster.wait_for_job(job_id), setup.cluster.get_metrics()
     return {
-        "updates_per_s": count_updates(setup.cluster.get_metrics()) / status["elapsed_seconds"],
+        "updates_per_s": count_updates(metrics) / status["elapsed_seconds"],
+        "tasks_per_s": task_count / status["elapsed_seconds"],
+        "loop_us_per_task": 1e6 * metrics["loop_cpu_seconds_total"] / task_count,
         "job_s": status["elapsed_seconds"],
         "rerun_count": status["rerun_count"],
         **summarize_sessions(setup.cluster, setup.worker_count),
@@ -151,6 +103,31 @@ def measure_submit(setup: Setup) -> Figures:
         job_id = setup.cluster.submit(path)
         figures[name] = time.monotonic() - start
         setup.cluster.run("cancel", job_id)
+    return figures | summarize_process(setup.cluster)
+
+
+def measure_idle(setup: Setup) -> Figures:
+    """The share of the event loop's time that workers without a job take, over 10 s."""
+    setup.start_cluster()
+    time.sleep(2)
+    before, start = setup.cluster.get_metrics(), time.monotonic()
+    time.sleep(10)
+    after, elapsed = setup.cluster.get_metrics(), time.monotonic() - start
+    return {
+        "loop_share": (after["loop_cpu_seconds_total"] - before["loop_cpu_seconds_total"]) / elapsed,
+        "process_share": (after["process_cpu_seconds_total"] - before["process_cpu_seconds_total"]) / elapsed,
+        **summarize_sessions(setup.cluster, setup.worker_count),
+    }
+
+
+def measure_clients(setup: Setup) -> Figures:
+    """Wall time and peak memory of `submit`, and of the commands that list a running job."""
+    setup.start_cluster(task_ms=10_000)
+    job_id, seconds, peak_bytes = setup.cluster.measure_command("submit", setup.generate_job())
+    figures: Figures = {"submit_s": seconds, "submit_mib": peak_bytes / MIB}
+    for command in ("status", "usage", "tasks", "objects"):
+        _, seconds, peak_bytes = setup.cluster.measure_command(command, int(job_id))
+        figures |= {f"{command}_s": seconds, f"{command}_mib": peak_bytes / MIB}
     return figures | summarize_process(setup.cluster)
 
 
@@ -294,6 +271,8 @@ SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
     "latency": measure_latency,
     "unbatched": measure_unbatched,
     "submit": measure_submit,
+    "idle": measure_idle,
+    "clients": measure_clients,
     "restart": measure_restart,
     "failover": measure_failover,
     "cancel": measure_cancel,
@@ -301,9 +280,10 @@ SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
     "campaigns": measure_campaigns,
     "control": measure_control,
     "queue": measure_queue,
+    **mass_events.SCENARIOS,
     **{shape: functools.update_wrapper(functools.partial(measure_shape, shape), measure_shape) for shape in SHAPES},
 }
-GROUPS = {"all": tuple(SCENARIOS), "shapes": SHAPES}
+GROUPS = {"all": tuple(SCENARIOS), "shapes": SHAPES, "mass-events": tuple(mass_events.SCENARIOS)}
 
 
 def round_figure(value: object) -> object:
@@ -315,12 +295,15 @@ def round_figure(value: object) -> object:
 
 
 def main() -> None:
-    epilog = "scenarios:\n" + "\n".join(f"  {name:<12} {function.__doc__}" for name, function in SCENARIOS.items())
+    epilog = "scenarios:\n" + "\n".join(f"  {name:<13} {function.__doc__}" for name, function in SCENARIOS.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=epilog, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument(
-        "scenarios", nargs="+", choices=[*SCENARIOS, *GROUPS], metavar="SCENARIO", help="or all, shapes"
+        "scenarios", nargs="+", choices=[*SCENARIOS, *GROUPS], metavar="SCENARIO", help="or all, shapes, mass-events"
     )
     parser.add_argument("--scale", type=float, default=1, help="multiplies the job and the number of workers")
+    parser.add_argument("--workers", type=int, help="default: 400 times --scale")
+    parser.add_argument("--cpus", type=int, default=1, help="of each worker")
+    parser.add_argument("--task-ms", type=int, help="mean run time of a task (default: the scenario's own)")
     parser.add_argument("--repeats", type=int, default=1, help="each repeat uses the next seed")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--job-directory", type=Path, help="keeps the generated jobs for later runs")
@@ -338,7 +321,8 @@ def main() -> None:
     for seed in range(arguments.seed, arguments.seed + arguments.repeats):
         for name in names:
             with EmulatedCluster(directory / "cluster", scheduler_count=arguments.schedulers) as cluster:
-                figures = SCENARIOS[name](Setup(cluster, job_directory, arguments.scale, seed))
+                worker_settings = arguments.workers or round(400 * arguments.scale), arguments.cpus, arguments.task_ms
+                figures = SCENARIOS[name](Setup(cluster, job_directory, arguments.scale, seed, *worker_settings))
             for line in (cluster.directory / f"{cluster.leader_name}.log").read_text().splitlines():
                 if "stalled" in line:
                     print(line, file=sys.stderr)
