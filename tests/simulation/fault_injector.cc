@@ -49,6 +49,16 @@ FaultInjector::FaultInjector(World& world, SchedulerHost& scheduler, std::deque<
       machine.disk = *backup;
     });
   }
+  for (const TaskDelay& delay : world.scenario.task_delays)
+    world.events.schedule_action(delay.time, [this, &delay] { delay_tasks(delay); });
+}
+
+void FaultInjector::delay_tasks(const TaskDelay& delay) {
+  if (WorkerHost* host = world_.workers[delay.worker]->get_host()) host->runner.slow_running_tasks(delay.factor);
+  for (size_t step = 0; delay.hang_us > 0 && step < world_.workers.size(); ++step) {
+    WorkerHost* host = world_.workers[(delay.worker + step) % world_.workers.size()]->get_host();
+    if (host && host->runner.hang_running_task(delay.hang_us)) return;
+  }
 }
 
 void FaultInjector::inject_fault(const Fault& fault) {

@@ -21,6 +21,7 @@ class FaultInjector {
 
  private:
   void inject_fault(const Fault& fault);
+  void delay_tasks(const TaskDelay& delay);
   void restart_worker(const Fault& fault);
   void corrupt_replica(WorkerMachine& machine);
   void drain_worker(const Fault& fault);

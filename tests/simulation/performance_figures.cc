@@ -1,6 +1,7 @@
 #include "simulation/performance_figures.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "simulation/task_command.h"
 
@@ -104,6 +105,27 @@ double sum_lost_cpu_seconds(const Scenario& scenario, TimeUs end_time) {
   return lost_cpu_seconds;
 }
 
+// Returns the time after the submit by which the CPUs of the running workers had offered `cpu_seconds` at their speeds.
+double compute_alive_bound_seconds(const Scenario& scenario, const SimulationResult& result, double cpu_seconds) {
+  const TimeUs submit_time = scenario.jobs[0].submit_time;
+  const auto sum_cpu_seconds = [&](TimeUs end_time) {
+    double sum = 0;
+    for (size_t index = 0; index < result.workers.size(); ++index) {
+      const WorkerSettings& worker = scenario.workers[index];
+      for (const auto& [first, last] : result.workers[index].statistics.lifetimes) {
+        const TimeUs start = std::max(first, submit_time), end = std::max(start, std::min(last, end_time));
+        const TimeUs slow_us = end - std::clamp(worker.degradation.start_time, start, end);
+        sum += (end - start - slow_us + slow_us / worker.degradation.cpu_factor) / 1e6 * worker.cpus / worker.slowdown;
+      }
+    }
+    return sum;
+  };
+  const auto times = std::views::iota(submit_time, std::max(submit_time + 1, result.makespan_us));
+  const auto bound =
+      std::ranges::partition_point(times, [&](TimeUs time) { return sum_cpu_seconds(time) < cpu_seconds; });
+  return static_cast<double>(bound - times.begin()) / 1e6;
+}
+
 // The state is "finished" only if every job has finished.
 pb::JobStatus sum_statuses(const SimulationResult& result) {
   pb::JobStatus sum;
@@ -159,6 +181,7 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
   fmt::print("scheduler_cpu_s={:.3f} longest_turn_ms={:.1f} background_cpu_s={:.3f} journal_mb={:.1f} step_count={}\n",
              result.scheduler_cpu.turn_seconds, result.scheduler_cpu.longest_turn_seconds * 1e3,
              result.scheduler_cpu.background_seconds, result.journal_bytes / 1e6, result.step_count);
+  fmt::print("alive_bound_s={:.3f}\n", compute_alive_bound_seconds(scenario, result, workload.cpu_seconds));
   for (const std::string& error : status.errors()) fmt::print("error: {}\n", error);
 }
 

@@ -6,6 +6,7 @@
 
 #include "job/job_file.h"
 #include "simulation/disk_demand.h"
+#include "simulation/fault_file.h"
 #include "simulation/performance_figures.h"
 #include "simulation/simulation.h"
 
@@ -77,6 +78,7 @@ Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const
   Scenario scenario{.seed = options.seed,
                     .policy = options.policy,
                     .scheduler_options = options.scheduler,
+                    .drain_timeout_us = convert_seconds(options.drain_timeout_seconds),
                     .hardware = options.hardware,
                     .has_stated_zones = options.has_stated_zones,
                     .jobs = std::vector(options.job_count, job),
@@ -150,7 +152,13 @@ int run_performance_mode(const PerformanceOptions& options) {
     fmt::print(stderr, "{}\n", compiled.status().ToString());
     return 2;
   }
-  const Scenario scenario = build_scenario(options, compiled->graph);
+  Scenario scenario = build_scenario(options, compiled->graph);
+  if (const absl::Status status =
+          options.fault_path.empty() ? absl::OkStatus() : read_fault_file(options.fault_path, scenario);
+      !status.ok()) {
+    fmt::print(stderr, "{}\n", status.ToString());
+    return 2;
+  }
   const SimulationResult result = run_simulation(scenario);
   if (!result.violation.empty()) {
     fmt::print("failed: {}\n", result.violation);

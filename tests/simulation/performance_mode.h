@@ -12,6 +12,8 @@ namespace handoff::simulation {
 
 struct PerformanceOptions {
   std::string workload_path;
+  std::string fault_path;  // Empty: there is no fault file.
+  double drain_timeout_seconds = 60;
   uint64_t seed = 1;
   uint32_t job_count = 1;  // Copies of the workload that are submitted at once.
   uint32_t worker_count = 16;

@@ -33,7 +33,8 @@ struct WorkerSettings {
   uint32_t zone = 0;
   TimeUs time_limit_us = 0;  // The worker does not return after it.
   std::map<std::string, uint32_t> resource_counts;
-  bool reports_exit = true;  // Whether its supervisor survives a crash of the worker process and sends WorkerExited.
+  bool reports_exit = true;   // Whether its supervisor survives a crash of the worker process and sends WorkerExited.
+  bool is_ephemeral = false;  // Its directory is deleted when it exits after a drain.
 };
 
 // What differs between two workers of different zones. 0 turns a cost off.
@@ -130,6 +131,14 @@ struct Fault {
   TimeUs magnitude = 0;
 };
 
+// Lengthens running tasks.
+struct TaskDelay {
+  TimeUs time = 0;
+  uint32_t worker = 0;
+  double factor = 1;   // On the remaining time of each task of the worker.
+  TimeUs hang_us = 0;  // Added to one task, of this worker or else of the next one that runs a task.
+};
+
 // policies.h describes the others.
 enum class PolicyKind : uint8_t { kDefault, kGreedy, kHostile };
 
@@ -143,6 +152,7 @@ struct Scenario {
   bool has_stated_zones = false;  // Whether the workers have --zone.
   std::vector<JobScenario> jobs;
   std::vector<Fault> faults;
+  std::vector<TaskDelay> task_delays;
   std::optional<uint32_t> worker_hidden_from_clients;  // They never reach its data port.
 
   // The probability that a host waits for further events, up to the delay below, before it takes the effects.

@@ -110,13 +110,14 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
                             [process = host_.process, start_first_step] { process->run_action(start_first_step); });
 }
 
-void TaskRunner::schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step) {
+void TaskRunner::schedule_step(Sandbox& sandbox, TimeUs duration_us, Step step) {
   const TimeUs due_leased_time = host_.get_leased_time() + duration_us;
+  sandbox.step_end_leased_time = due_leased_time;
   const TimeUs delay_us = host_.has_lease() ? duration_us : std::max(duration_us, 100 * kMillisecond);
   host_.process->schedule_action(delay_us, [this, id = sandbox.id, due_leased_time, step] {
     Sandbox* sandbox = find_running_sandbox(id);
     if (!sandbox) return;
-    const TimeUs remaining_us = due_leased_time - host_.get_leased_time();
+    const TimeUs remaining_us = due_leased_time + std::exchange(sandbox->added_us, 0) - host_.get_leased_time();
     if (remaining_us > 0) return schedule_step(*sandbox, remaining_us, step);
     (this->*step)(*sandbox);
   });
@@ -243,6 +244,19 @@ void TaskRunner::run_effect(const worker::RemoveSandbox& effect) {
     sandboxes_.erase(id);
     host_.deliver_event(worker::SandboxRemoved{id});
   });
+}
+
+void TaskRunner::slow_running_tasks(double factor) {
+  for (auto& [id, sandbox] : sandboxes_) {
+    const TimeUs remaining_us = sandbox.step_end_leased_time + sandbox.added_us - host_.get_leased_time();
+    if (sandbox.is_running && remaining_us > 0) sandbox.added_us += static_cast<TimeUs>((factor - 1) * remaining_us);
+  }
+}
+
+bool TaskRunner::hang_running_task(TimeUs hang_us) {
+  const auto entry = std::ranges::find_if(sandboxes_, [](const auto& item) { return item.second.is_running; });
+  if (entry != sandboxes_.end()) entry->second.added_us += hang_us;
+  return entry != sandboxes_.end();
 }
 
 void TaskRunner::kill_all_tasks() {

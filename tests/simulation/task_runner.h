@@ -33,6 +33,11 @@ class TaskRunner {
   // What the supervisor does when the worker process dies.
   void kill_all_tasks();
 
+  // Multiplies the time that each running task has left in its present step by `factor`.
+  void slow_running_tasks(double factor);
+  // Adds `hang_us` to one running task. Returns false if none runs.
+  bool hang_running_task(TimeUs hang_us);
+
   bool has_sandboxes() const { return !sandboxes_.empty(); }
   uint64_t get_sandbox_bytes() const;
   // The part of the attempts' reservations that is in their sandboxes, or that they may still write.
@@ -51,6 +56,8 @@ class TaskRunner {
     std::vector<ObjectContent> inputs;
     std::vector<ObjectContent> outputs;
     TimeUs step_us = 0;
+    TimeUs step_end_leased_time = 0;
+    TimeUs added_us = 0;  // Added to the present step by a TaskDelay.
     double slowdown = 1;
     double cpu_us = 0;
     double core_wait_us = 0;  // The time that it lost to other work on the cores.
@@ -68,7 +75,7 @@ class TaskRunner {
   Sandbox& get_sandbox(worker::SandboxId id);
   Sandbox* find_running_sandbox(worker::SandboxId id);
   // Runs `step` once the task has run for another `duration_us`, unless it is killed first.
-  void schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step);
+  void schedule_step(Sandbox& sandbox, TimeUs duration_us, Step step);
   void write_next_outputs(Sandbox& sandbox);
   void write_bytes(Sandbox& sandbox, uint64_t size_bytes);
   void store_output(Sandbox& sandbox, uint32_t output_index, bool is_synced);

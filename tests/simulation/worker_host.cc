@@ -19,7 +19,8 @@ worker::Config make_config(const WorkerMachine& machine, uint64_t incarnation) {
           .drain_timeout_us = machine.world.scenario.drain_timeout_us,
           .time_limit_us = machine.settings.time_limit_us,
           .resource_counts = machine.settings.resource_counts,
-          .zone = machine.world.scenario.has_stated_zones ? fmt::format("z{}", machine.settings.zone) : ""};
+          .zone = machine.world.scenario.has_stated_zones ? fmt::format("z{}", machine.settings.zone) : "",
+          .is_ephemeral = machine.settings.is_ephemeral};
 }
 
 worker::DirectoryState read_directory(const WorkerDisk& disk) {
@@ -236,6 +237,7 @@ void WorkerHost::run_effect(const worker::Exit& effect) {
   world.observer->observe_fault(
       {world.get_time(), FaultKind::kWorkerCrash, machine.index, *machine.restart_delay_after_drain_us});
   machine.stop_process(/*is_power_loss=*/false);
+  if (machine.settings.is_ephemeral) machine.disk = {};
   machine.schedule_start(*machine.restart_delay_after_drain_us);
 }
 

@@ -24,6 +24,7 @@ void WorkerMachine::schedule_start(TimeUs delay_us) {
     SIMULATION_TRACE(world, name, "starts with worker_id={} file_count={}", disk.identity.worker_id, disk.files.size());
     is_powered_off_ = false;
     start_time_ = world.get_time();
+    statistics.lifetimes.emplace_back(start_time_, INT64_MAX);
     host_ = std::make_unique<WorkerHost>(*this);
   });
 }
@@ -32,6 +33,7 @@ void WorkerMachine::stop_process(bool is_power_loss) {
   if (!get_host()) return;
   host_->stop_process(/*closes_socket=*/!is_power_loss);
   is_powered_off_ = is_power_loss;
+  statistics.lifetimes.back().second = world.get_time();
   for (auto entry = disk.files.begin(); entry != disk.files.end();) {
     ReplicaFile& file = entry->second;
     if (!file.is_complete || file.is_cache || (!file.is_synced && world.random.draw_bool(0.5))) {

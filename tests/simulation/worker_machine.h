@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "simulation/shared_resource.h"
 #include "simulation/transfer.h"
@@ -21,8 +22,9 @@ struct WorkerStatistics {
   uint64_t peak_disk_bytes = 0;
   uint64_t peak_allocated_bytes = 0;  // Counts each download with its final size.
   double busy_cpu_seconds = 0;
-  double work_cpu_seconds = 0;  // What the commands would have taken at full speed on idle cores.
-  uint64_t overrun_count = 0;   // Attempts that wrote more than their reserved_disk_bytes.
+  double work_cpu_seconds = 0;                       // What the commands would have taken at full speed on idle cores.
+  uint64_t overrun_count = 0;                        // Attempts that wrote more than their reserved_disk_bytes.
+  std::vector<std::pair<TimeUs, TimeUs>> lifetimes;  // The start and the end of each process. INT64_MAX: it runs.
 };
 
 class WorkerMachine {
