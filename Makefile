@@ -83,7 +83,7 @@ lint: all
 	  tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
 	$(LIST_FILES) 'examples/*.py' | xargs --max-args 1 $(PYTHON) -m mypy
 	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*')
-	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py
+	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py bench/emulator/*.py
 	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet
 
 install: handoff

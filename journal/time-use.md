@@ -10,3 +10,127 @@ So: when 16% of 400 workers lose power, half of them in one burst, and the leade
 limit of the cores that were alive? How much of the rest is the cost of bytes, repeated work, waiting, or a tail? The
 answer decides whether the work on changing fleets starts with copies, with placement after a failover, or with stragglers.
 A rehearsal on 8 workers tests the scripts first.
+
+## The run
+
+Release 0.5.0 ran `generate_workload.py full --workers 400 --size-scale 1 --seed 701` once: 199,802 tasks that write 12.2 TB. It had 400
+virtual machines with one core and `--disk-limit 6GiB`, and three schedulers and a client with two cores each. The network runs through a
+tunnel program on the same cores. Workers lost power for good 60, 120, 310 and 370 s after the client's start (8 each) and after 180 s (32), and the leader after
+250 s. This is the full size of the first target. The biobank batch, on 32,000 cores, exceeds the 2,048 that were available.
+
+The client took **450 s**, of which 9 s were the submit. All 2,400 results were correct. Afterwards no survivor held a file, and the 64 lost workers,
+started again, deleted their 266 GB within 4 s. `bench/report_time_use.py` made the tables from samples every 0.5 s and from the tasks' own logs.
+Their times count from the first task's start.
+
+| Figure | Value |
+|---|---|
+| Machines, and those lost | 400, 64 |
+| First task's start to last task's end, s | 439 |
+| Limit: the tasks' CPU time without repeats, on the cores that were alive, s | 31.4 |
+| All busy time, on the same cores, s | 290 |
+| Finished attempts, and repeats | 214990, 15188 |
+| Repeated share of the tasks' run time, % | 9.59 |
+| Sent, read from disk and written to disk, TB | 8.44, 32.6, 22.6 |
+
+### The limit
+
+| Limit | How it is counted | Seconds | 450 s over it |
+|---|---|--:|--:|
+| The tasks alone | Their measured CPU time, less the repeated share, on the cores that were alive. No byte is hashed, synced or moved | 31 | 14 |
+| The tasks and their bytes, an estimate | The 143,000 core seconds that were not idle, times 0.83, on 375 cores. The factor is the mean of 12.2 TB needed over 14.2 TB written, and of 6.6 TB (0.544 per byte, the best simulated layout) over 8.3 TB moved | 315 | 1.4 |
+
+The first is a true lower bound that no system with verified, synced outputs can approach. The second keeps today's cost per byte, so it
+says what scheduling alone could gain.
+
+### Phases
+
+A phase is a step of the pipeline, and a machine is done with it at the end of its last such task. Lost machines are left out. A wait lasts from
+the end of a task's last producer to its start; the aligners are all ready at once. Run and wait times are in seconds.
+
+| Phase | Attempts | Machines done, s: half | 90% | Last | Tail | Run: median | p99 | Wait: median | p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| panel | 1 | 0.0151 | 0.0151 | 0.0151 | 0 | 0.0151 | 0.0151 | 0 | 0 |
+| align | 88147 | 372 | 386 | 427 | 40.8 | 0.301 | 0.821 | 150 | 372 |
+| merge | 61379 | 408 | 432 | 436 | 3.67 | 0.16 | 0.481 | 5.8 | 73.1 |
+| call | 60652 | 432 | 434 | 437 | 2.52 | 0.169 | 0.432 | 17.4 | 78.7 |
+| joint | 2410 | 432 | 434 | 437 | 2.25 | 0.129 | 0.366 | 2.05 | 17.3 |
+| model | 1 | 437 | 437 | 437 | 0 | 0.142 | 0.142 | 0.484 | 0.484 |
+| filter | 2400 | 439 | 439 | 439 | 0.48 | 0.00378 | 0.0468 | 0.694 | 1.27 |
+| all | 214990 | 439 | 439 | 439 | 0.48 | 0.208 | 0.692 | 22.1 | 366 |
+
+### Use of the cores
+
+An idle core counts as waiting during transfers if its machine moved at least 1 MB/s in that sample.
+
+| Use of the cores until 90% of the machines were done | % |
+|---|---|
+| Tasks | 8.7 |
+| Worker: network threads | 7.57 |
+| Worker: disk threads | 2.09 |
+| Worker: other threads | 13.2 |
+| Network tunnel | 17 |
+| Kernel threads and other programs | 19.7 |
+| Taken by the host | 21.1 |
+| Waiting for the disk | 1.24 |
+| Waiting during transfers | 7.97 |
+| Waiting for work | 1.41 |
+
+### The last machines
+
+These are the machines that ended each phase after the 90% mark. The ratios compare their median with that of all survivors.
+
+| Phase | Last machines | CPU time per task, over the median | Tasks run, over the median | Ended with a repeat | Their last task's wait, s |
+|---|---|---|---|---|---|
+| align | 34 | 0.927 | 1.09 | 4 | 400 |
+| merge | 34 | 0.91 | 1.08 | 0 | 68 |
+| call | 34 | 1.01 | 1.02 | 0 | 0.33 |
+| joint | 33 | 1.01 | 1.02 | 0 | 0.257 |
+| filter | 34 | 1.03 | 1.02 | 0 | 1.28 |
+
+### Over time
+
+| From, s | Machines | Attempts | Repeats | Tasks, % | Waiting: disk | transfers | work |
+|---|---|---|---|---|---|---|---|
+| 0 | 400 | 21011 | 0 | 30.7 | 1.62 | 6.23 | 4.8 |
+| 20 | 400 | 17504 | 0 | 12.8 | 2.87 | 10.7 | 2.21 |
+| 40 | 400 | 7429 | 273 | 4.58 | 1.14 | 11.5 | 0.0674 |
+| 60 | 392 | 7123 | 987 | 4.33 | 1.13 | 10.1 | 0 |
+| 80 | 392 | 9156 | 126 | 6.3 | 1.35 | 8.8 | 0.00549 |
+| 100 | 392 | 13896 | 292 | 12.8 | 1.35 | 10.4 | 0.15 |
+| 120 | 384 | 16367 | 868 | 13.8 | 1.3 | 5.5 | 0.0112 |
+| 140 | 384 | 9363 | 8 | 6.92 | 1.25 | 9.23 | 0.00547 |
+| 160 | 384 | 6961 | 795 | 5.4 | 0.988 | 7.93 | 0.00108 |
+| 180 | 352 | 10529 | 6065 | 9.41 | 0.963 | 6.12 | 0 |
+| 200 | 352 | 10288 | 359 | 8.9 | 1.03 | 5.94 | 0 |
+| 220 | 352 | 12803 | 43 | 11.2 | 0.984 | 5.68 | 0 |
+| 240 | 352 | 4332 | 3 | 4.16 | 0.968 | 12.9 | 9.75 |
+| 260 | 352 | 4479 | 0 | 3.25 | 0.753 | 4.31 | 0 |
+| 280 | 352 | 5812 | 0 | 4.38 | 0.945 | 5.04 | 0 |
+| 300 | 352 | 11510 | 3472 | 11.2 | 0.934 | 5.75 | 0 |
+| 320 | 344 | 11590 | 308 | 11.1 | 1.08 | 6.1 | 0 |
+| 340 | 344 | 11233 | 35 | 10.1 | 1.1 | 7.47 | 0 |
+| 360 | 344 | 7399 | 1399 | 6.49 | 1.22 | 8.65 | 0.000744 |
+| 380 | 336 | 4846 | 137 | 3.36 | 0.798 | 4.98 | 0 |
+| 400 | 336 | 4937 | 16 | 3.28 | 0.97 | 5.37 | 0 |
+| 420 | 336 | 6422 | 2 | 2.67 | 2.21 | 15.1 | 20.2 |
+
+## What it shows
+
+- **The machines are busy, so each needs less to do.** They wait for 11% of the time, and for work only 1.4%. The tasks get 9%. Bytes and the virtual
+  machine take the rest: the worker 23%, the tunnel 17%, the kernel and other programs 20%, and the host 21%. The last two are not attributed
+  further. The disks read 32.6 TB and wrote 22.6 TB, so nearly every input is read back from the disk, and every download is written to it.
+- **There is no tail worth attacking.** The last machine ended 0.5 s after the 90% mark. Only the aligners have one, of 41 s, and the other phases hide
+  it. Its machines were not slower, and only 4 of 34 ended with a repeat; they had run 9% more tasks. The last 20 s, with the global model, leave 20% of the cores without work.
+- **Losses repeated 9.6% of the task time, and 17% of the bytes**, because the repeated tasks are mostly aligners (13,100 of 15,200). The burst of 32 alone caused about 7,300 repeats.
+- **The failover cost about 2 s of idleness.** But the 60 s after it finished 240 tasks per second, against 490 over the run, and the repeats of the next loss
+  were three times those of the other losses of 8. That fits the loss of homes, without proving it: the run has similar troughs at 40 s and 380 s.
+- **The fleet moves in waves.** The tasks' share of the cores swings between 3% and 14% with a period of about 100 s, as all machines first fill their
+  disks and then exchange the outputs. The cores are the limit in both parts, so smoothing it could gain at most the 8% of waiting during transfers.
+
+A wrong guess: that stragglers or waiting would matter at this size, as the first run on 400 suggested (`full-campaign.md`). The goal of 0.80
+times this makespan, 360 s, needs about two thirds of the gap to the estimated limit: fewer repeats, fewer moved bytes and a placement
+that survives the failover together. Beyond that, only a lower cost per byte helps.
+
+The rehearsal kept the worker directories on a disk that emulates power losses, and 33% of its cores' time went to the kernel and other programs, with the tunnel
+among them. So the sampler got a column for the tunnel, and the run used the plain disk, since no lost worker returns during it. It therefore does not test the workers' syncs.
+Both clusters together cost 98 core-hours.
