@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import math
 import os
+import re
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from numbers import Integral, Real
@@ -89,6 +90,7 @@ class Job:
         max_failed_tasks: int | None = None,
         hold_on_failure: str | float | None = None,
         env: Mapping[str, str] | None = None,
+        store: str | Literal[False] | None = None,
     ) -> None:
         keys = {
             "name": name,
@@ -96,19 +98,26 @@ class Job:
             "max_failed_tasks": max_failed_tasks,
             "hold_on_failure": hold_on_failure,
             "env": env,
+            "store": store,
         }
         self._keys = _convert_arguments(f"job {name!r}", keys)
         self._files: dict[str, str] = {}
         self._task_lines: list[bytes] = []
 
     def add_file(self, name: str, path: str | os.PathLike[str]) -> str:
-        """Declares a local file or directory, and returns its value for `inputs`. `path` is resolved now."""
+        """Declares a file or a directory, and returns its value for `inputs`. A local `path` is resolved now.
+
+        A URL must be a str, because Path reduces its two slashes to one.
+        """
         if name in self._files:
             raise ValueError(f"duplicate file name {name!r}, first used for path {self._files[name]}")
         values = _convert_arguments(f"file {name!r}", {"name": name, "path": path})
         if not isinstance(values.get("path"), str) or not values["path"]:
             raise ValueError(f"file {name!r}, argument 'path': expected a path and got {path!r}")
-        self._files[name] = _to_text(Path(os.fsdecode(path)).absolute())
+        if isinstance(path, os.PathLike) and re.match(r"(s3|https?|file):/", values["path"]):
+            raise ValueError(f"file {name!r}, argument 'path': pass a URL as a str, and not as {path!r}")
+        is_url = re.match(r"[A-Za-z][A-Za-z0-9+.-]*://", values["path"])
+        self._files[name] = values["path"] if is_url else _to_text(Path(os.fsdecode(path)).absolute())
         return f"files/{name}"
 
     def add_task(

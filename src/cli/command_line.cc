@@ -185,6 +185,8 @@ class CommandLine {
     if (const char* path = std::getenv("HANDOFF_ACCESS"); path != nullptr && common_.access_path.empty()) {
       common_.access_path = path;
     }
+    // The variable also reaches the workers of a local cluster, and a collector.
+    if (!storage_path_.empty()) ::setenv("HANDOFF_STORAGE", std::filesystem::absolute(storage_path_).c_str(), 1);
     const CLI::App* command = &app_;
     while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
     const CommandResult result = actions_.at(command)();
@@ -195,6 +197,9 @@ class CommandLine {
  private:
   void add_common_options(CLI::App* command) {
     add_text(command, "--access", "FILE", common_.access_path, "The access file (default: $HANDOFF_ACCESS)");
+    add_text(command, "--storage", "FILE", storage_path_,
+             "Endpoints and credentials of S3 buckets (default: $HANDOFF_STORAGE, or the AWS_* variables)")
+        ->check(CLI::ExistingFile.description(""));
     command->add_flag_callback(
         "--json", [this] { common_.print_json = true; }, "Print the output as JSON");
   }
@@ -546,6 +551,7 @@ class CommandLine {
   std::string name_;  // Of a task, an output or a worker.
   std::string put_file_;
   std::vector<std::string> scheduler_addresses_;
+  std::filesystem::path storage_path_;
   std::filesystem::path secret_source_;
   std::filesystem::path output_path_;
   std::vector<std::string> scheduler_options_;

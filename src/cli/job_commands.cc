@@ -16,6 +16,7 @@
 #include "client/held_job.h"
 #include "client/result_directory.h"
 #include "client/resume.h"
+#include "client/store_check.h"
 #include "client/unselected_results.h"
 #include "job/array_selection.h"
 #include "job/job_description.h"
@@ -309,6 +310,7 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
                                         CompiledJob compiled_job) {
   PreparedJob prepared{.resumed = {.job = std::move(compiled_job)}, .discards_replaced = arguments.discards_replaced};
   const CompiledJob& job = prepared.resumed.job;
+  HANDOFF_RETURN_IF_ERROR(check_store(job.graph->get_store_url(), print_notice));
   const fs::path& directory = arguments.results_directory;
   if (directory.empty()) return prepared;
   prepared.store = std::make_unique<DirectoryStore>(directory);

@@ -274,7 +274,7 @@ CommandResult run_reproduce_command(const CommonArguments& common, const JobArgu
   const absl::StatusOr<CompiledJob> job = compile_job(job_arguments, /*hash_files=*/true);
   if (!job.ok()) return report_invalid_job(job.status());
   const std::optional<TaskIndex> task = job->graph->find_task(arguments.task);
-  if (!task || job->graph->get_settings(*task).is_upload) {
+  if (!task || job->graph->get_settings(*task).is_upload || job->graph->get_settings(*task).is_import) {
     return report_invalid_job(
         absl::NotFoundError(fmt::format("{} has no task named {}", job_arguments.job[0], arguments.task)));
   }

@@ -30,6 +30,10 @@ struct Definition {
   void assign_task(const JobGraph& graph, TaskIndex task) {
     labels.clear();
     digests.clear();
+    if (const std::optional<pb::VersionedSource> source = graph.find_import_source(task)) {
+      add_part("the URL", "", source->location());
+      return add_part("the source", "", source->version());
+    }
     add_part("the command or wrapper", "", graph.get_argument_list(task));
     for (std::string_view list = graph.get_environment_list(task); !list.empty();) {
       const std::string_view assignment = take_element(&list);

@@ -7,11 +7,13 @@
 
 #include "base/parallel.h"
 #include "job/external_inputs.h"
+#include "job/imports.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/local_files.h"
 #include "job/names.h"
 #include "job/task_size.h"
+#include "storage/url.h"
 
 namespace handoff {
 namespace {
@@ -48,6 +50,7 @@ GraphBuilder::GraphBuilder(std::string job_path, const CompileOptions& options)
     : job_path_(std::move(job_path)), options_(options), string_ids_{{"", kEmptyString}} {
   const std::string stem = std::filesystem::path(job_path_).stem();
   data_.job.name = intern_string(find_component_problem(stem) ? "job" : stem);
+  data_.store_url = get_default_store_url(options.results_directory);
 }
 
 StringId GraphBuilder::add_string(std::string_view text) {
@@ -76,6 +79,7 @@ void GraphBuilder::set_job_keys(const JobKeys& keys) {
     data_.job.name = intern_string(*keys.name);
   }
   data_.job.priority = keys.priority;
+  if (keys.store_url) data_.store_url = *keys.store_url;
   data_.job.max_failed_tasks = keys.max_failed_tasks;
   if (keys.hold_on_failure_ms > 0) data_.hold_on_failure_ms = {keys.hold_on_failure_ms};
 }
@@ -224,7 +228,12 @@ TaskIndex GraphBuilder::add_file(uint32_t template_index, uint32_t output_list, 
                                  std::string_view path, std::string location) {
   const TaskIndex task = add_task(template_index, output_list, values);
   File file{first_outputs_[task], resolve_path(job_path_, path), std::move(location)};
-  if (const auto known = options_.known_contents.find(std::string(path)); known != options_.known_contents.end()) {
+  if (is_url(path)) {
+    file.path = path;
+    file.is_import = true;
+    file.status = parse_url(path).status();
+  } else if (const auto known = options_.known_contents.find(std::string(path));
+             known != options_.known_contents.end()) {
     file.known_content = known->second;
   } else {
     file.status = path.empty() ? absl::InvalidArgumentError("the path is empty") : check_upload(file.path);
@@ -274,6 +283,28 @@ void GraphBuilder::finish_inputs() {
   data_.input_offsets.push_back(data_.input_objects.size());
 }
 
+void GraphBuilder::add_imports() {
+  if (std::ranges::none_of(files_, &File::is_import)) return;
+  std::vector<bool> is_read(first_outputs_.back());
+  for (const ObjectIndex input : data_.input_objects) is_read[input] = true;
+  std::vector<File*> imported_files;
+  std::vector<std::string> urls;
+  for (File& file : files_) {
+    if (!file.is_import || !file.status.ok() || !is_read[file.object]) continue;
+    imported_files.push_back(&file);
+    urls.push_back(file.path);
+  }
+  const std::vector<absl::StatusOr<pb::VersionedSource>> sources = read_import_sources(urls, options_);
+  for (size_t index = 0; index < sources.size(); ++index) {
+    File& file = *imported_files[index];
+    if (file.status = sources[index].status(); !file.status.ok()) continue;
+    const auto task =
+        static_cast<TaskIndex>(std::ranges::upper_bound(first_outputs_, file.object) - first_outputs_.begin() - 1);
+    data_.imports.push_back({sources[index]->size_bytes(), task, add_string(file.path),
+                             add_string(sources[index]->version()), sources[index]->is_directory()});
+  }
+}
+
 // A file of a row that no task reads need not exist, unless no task reads any file of its entry.
 std::vector<const GraphBuilder::File*> GraphBuilder::list_used_files(const JobGraph& graph) {
   const GraphData& data = graph.get_data();
@@ -291,7 +322,7 @@ std::vector<const GraphBuilder::File*> GraphBuilder::list_used_files(const JobGr
     if (!file.status.ok())
       reject_at(file.location, "cannot read {}: {}", graph.get_object_name(file.object), get_message(file.status));
     if (is_used(file)) {
-      used_files.push_back(&file);
+      if (!file.is_import) used_files.push_back(&file);
     } else {
       add_warning(file.location, fmt::format("no task gets file \"{0}\"; add \"files/{0}\" to \"inputs\"",
                                              data.get_string(get_entry_name(file))));
@@ -351,6 +382,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
   if (!is_plain_array_) add_source_path(job_path_);
+  add_imports();
   if (options_.hash_files) add_external_inputs(options_.results_directory, &data_);
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
@@ -372,6 +404,11 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
   add_uploads(used_files, graph.get(), &job);
   for (const File& file : files_) {
+    if (file.is_import) {
+      const absl::StatusOr<Url> url = parse_url(file.path);
+      if (url.ok() && url->scheme == UrlScheme::kFile) append_source_path(url->path, std::nullopt, &graph->data_);
+      continue;
+    }
     const std::vector<UploadRecord>& uploads = graph->data_.uploads;
     const auto upload = std::ranges::lower_bound(uploads, file.object, {}, &UploadRecord::object);
     std::optional<ObjectContent> content;

@@ -52,7 +52,7 @@ class GraphBuilder {
                            bool keep_logs);
   TaskIndex add_task(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
                      std::optional<uint32_t> index_in_array = {});
-  // `location` is that of the entry, for errors in reading the file.
+  // `path` may be a URL. `location` is that of the entry, for errors in reading the file.
   TaskIndex add_file(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
                      std::string_view path, std::string location);
   // Returns one output list for each of the files, whose errors get the location get_location(NAME).
@@ -82,11 +82,15 @@ class GraphBuilder {
     std::string path;
     std::string location;
     std::optional<ObjectContent> known_content;
-    absl::Status status;  // Of check_upload.
+    absl::Status status;     // Of check_upload, or of reading the version of a URL.
+    bool is_import = false;  // `path` is a URL.
   };
 
   StringId add_string(std::string_view text);
   TaskTemplate make_template(const TaskCommand& command);
+  // Reads the versions of the URLs that tasks read. Requires all inputs.
+  void add_imports();
+  // Returns the files that the submitter has to upload.
   std::vector<const File*> list_used_files(const JobGraph& graph);
   void add_uploads(std::span<const File* const> files, JobGraph* graph, CompiledJob* job) const;
   // Returns for each object whether it is a script that names HANDOFF_TASK_INDEX, or nothing if none is.

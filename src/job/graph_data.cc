@@ -56,6 +56,8 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.store_url);
   function(data.results_url);
   function(data.results_epoch);
+  function(data.imports);
+  function(data.discards_replaced);
 }
 
 // Returns the stored size of an element. An earlier version has a prefix of the fields.
@@ -144,6 +146,15 @@ class GraphValidator {
     for (const UploadRecord& upload : data_.uploads) {
       require_valid(upload.object >= next_object && upload.object < object_count_, "upload object");
       next_object = upload.object + 1;
+    }
+    uint64_t next_task = 0;
+    for (const ImportRecord& import : data_.imports) {
+      require_valid(import.task >= next_task && import.task < data_.tasks.size() &&
+                        data_.get_template(import.task).kind == TemplateKind::kFile,
+                    "import task");
+      require_valid(!get_string(import.url).empty() && import.size_bytes <= INT64_MAX / 4, "import source");
+      get_string(import.version);
+      next_task = import.task + 1;
     }
   }
 

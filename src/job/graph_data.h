@@ -19,7 +19,7 @@ inline constexpr StringId kNoValue = UINT32_MAX;
 
 enum class TemplateKind : uint8_t {
   kCommand,
-  kFile,     // A [files] entry.
+  kFile,     // A [files] entry: an upload, or an import if it has an ImportRecord.
   kSkipped,  // A task that --resume replaces with an upload.
 };
 
@@ -92,6 +92,15 @@ struct ExternalFileRecord {
   uint32_t content_digest = 0;  // 0 unless the file is also a source of [files].
 };
 
+// The source of a [files] entry that is a URL, as the submitter has seen it. The fields are those of VersionedSource.
+struct ImportRecord {
+  uint64_t size_bytes = 0;
+  TaskIndex task = 0;
+  StringId url = kEmptyString;
+  StringId version = kEmptyString;
+  uint32_t is_directory = 0;
+};
+
 struct JobRecord {
   StringId name = kEmptyString;
   int32_t priority = 0;
@@ -141,9 +150,11 @@ struct GraphData {
   // Version 3 of the stored format ends here.
   std::string source_paths;  // A list: the absolute paths of the job file, the sheets and the sources of [files].
   // Version 4 of the stored format ends here.
-  std::string store_url;                // Without a trailing slash. Empty: the job has no store.
-  std::string results_url;              // Without a trailing slash. Empty: a collector fetches the results.
-  std::vector<uint64_t> results_epoch;  // One element with `results_url`, and otherwise empty.
+  std::string store_url;                   // Without a trailing slash. Empty: the job has no store.
+  std::string results_url;                 // Without a trailing slash. Empty: a collector fetches the results.
+  std::vector<uint64_t> results_epoch;     // One element with `results_url`, and otherwise empty.
+  std::vector<ImportRecord> imports;       // Sorted by task.
+  std::vector<uint8_t> discards_replaced;  // Empty, or one element: exports keep no backup.
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};

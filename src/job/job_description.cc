@@ -40,7 +40,7 @@ JobSummary summarize_job(const JobGraph& graph) {
   JobSummary job{.arrays = std::vector<ArraySummary>(graph.get_array_count())};
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     const TaskSettings& settings = graph.get_settings(task);
-    if (settings.is_upload) {
+    if (settings.is_upload || settings.is_import) {
       job.file_count += !settings.is_skipped;
       continue;
     }

@@ -31,7 +31,7 @@ struct CompiledJob {
 struct CompileOptions {
   // If false, [files] entries are checked but not read, so their contents and all fingerprints are meaningless.
   bool hash_files = true;
-  // Contents by path as the job spells it. These paths are not looked up on disk.
+  // Contents by path or URL as the job spells it. These are not looked up.
   std::map<std::string, ObjectContent> known_contents;
   // These override the keys of the job file.
   std::optional<int32_t> priority;

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/status.h"
+#include "job/imports.h"
 #include "job/job_limits.h"
 #include "job/names.h"
 #include "job/output_patterns.h"
@@ -79,6 +80,7 @@ JobGraph::JobGraph(GraphData data) : data_(std::move(data)), name_(data_.get_str
   index_settings();
   index_outputs();
   index_edges();
+  index_imports();
   index_optional_inputs();
   const auto is_used = [&](ObjectIndex object) { return is_result(object) || !get_consumers(object).empty(); };
   for (TaskIndex task = 0; task < get_task_count(); ++task) {
@@ -145,6 +147,22 @@ void JobGraph::index_edges() {
   consumers_.resize(consumer_offsets_.back());
   for (TaskIndex task = get_task_count(); task-- > 0;) {
     for (const ObjectIndex object : get_inputs(task)) consumers_[--consumer_offsets_[object]] = task;
+  }
+}
+
+void JobGraph::index_imports() {
+  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_hint;
+  for (const ImportRecord& import : data_.imports) {
+    const ObjectIndex output = get_first_output(import.task);
+    is_result_[output] = data_.get_outputs(import.task)[0].is_result != 0;  // Only for `handoff reproduce`.
+    if (get_consumers(output).empty() && !is_result(output)) continue;
+    const uint64_t hint_bytes = compute_import_disk_bytes(import);
+    const auto [entry, is_new] = indexes_by_hint.try_emplace(hint_bytes, settings_.size());
+    if (is_new) {
+      settings_.push_back(
+          {.cpus = 0, .disk_hint_bytes = hint_bytes, .is_import = true, .array = get_settings(import.task).array});
+    }
+    settings_indexes_[import.task] = entry->second;
   }
 }
 
@@ -279,7 +297,7 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
     for (const StringId value : data_.get_axis_values(task)) {
       const std::string_view text = data_.get_string(value);
       // Stored fingerprints cover the leading dot of a file's path without its encoding.
-      if (text.starts_with("%2E") && get_settings(task).is_upload) {
+      if (text.starts_with("%2E") && data_.get_template(task).kind == TemplateKind::kFile) {
         fingerprint.add_text(std::string(".").append(text.substr(3)));
       } else {
         fingerprint.add_text(text);
@@ -303,6 +321,8 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
     if (const UploadRecord* upload = get_settings(task).is_upload ? find_upload(first_outputs_[task]) : nullptr) {
       fingerprint.add_number(upload->checksum.low).add_number(upload->checksum.high).add_number(upload->is_directory);
     }
+    if (const std::optional<pb::VersionedSource> source = find_import_source(task))
+      fingerprint.add_text(source->location()).add_text(source->version()).add_number(source->size_bytes());
     record.fingerprint = fingerprint.get_value();
     ObjectIndex object = first_outputs_[task];
     for (const uint64_t hash : output_hashes) object_hashes[object++] = mix_bits(record.fingerprint + hash);
@@ -334,6 +354,17 @@ ObjectContent JobGraph::get_upload_content(ObjectIndex object) const {
   const UploadRecord* upload = find_upload(object);
   HANDOFF_CHECK(upload != nullptr, "object={} is not an upload with consumers", object);
   return {upload->size_bytes, upload->checksum, upload->is_directory != 0, upload->modified_at_ns};
+}
+
+std::optional<pb::VersionedSource> JobGraph::find_import_source(TaskIndex task) const {
+  const auto import = std::ranges::lower_bound(data_.imports, task, {}, &ImportRecord::task);
+  if (import == data_.imports.end() || import->task != task) return std::nullopt;
+  pb::VersionedSource source;
+  source.set_location(std::string(data_.get_string(import->url)));
+  source.set_version(std::string(data_.get_string(import->version)));
+  source.set_size_bytes(import->size_bytes);
+  source.set_is_directory(import->is_directory != 0);
+  return source;
 }
 
 void JobGraph::for_each_column(TaskIndex task,
@@ -383,7 +414,8 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   spec->Clear();
   spec->set_name(get_task_name(task));
   spec->set_index(data_.tasks[task].index_in_array);
-  spec->set_cpus(source.cpus);
+  spec->set_cpus(get_settings(task).cpus);
+  if (get_settings(task).is_import) *spec->mutable_import_source() = *find_import_source(task);
   spec->set_memory_bytes(source.memory_bytes);
   spec->set_timeout_ms(source.timeout_ms);
   spec->set_keep_logs(source.keep_logs);

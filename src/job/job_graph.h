@@ -33,6 +33,9 @@ struct TaskSettings {
   // The submitter pushes the outputs that have consumers: a [files] entry, or a task that --resume skips.
   // Such a task has no inputs and no results, and its `rerun` is kNever.
   bool is_upload = false;
+  // A worker copies the one output from a URL of [files]. Such a task has no inputs, no command and cpus=0. One whose
+  // output nothing needs is an upload without consumers instead, so that it never runs.
+  bool is_import = false;
   bool is_skipped = false;  // By --resume. Its outputs are in the results directory, and can be uploaded at any time.
   uint32_t array = 0;       // Index for get_array.
   bool copy_inputs = false;
@@ -80,6 +83,7 @@ class JobGraph {
   const std::string& get_store_url() const { return data_.store_url; }
   const std::string& get_results_url() const { return data_.results_url; }
   uint64_t get_results_epoch() const { return data_.results_epoch[0]; }
+  bool discards_replaced() const { return !data_.discards_replaced.empty(); }
   // These three return the fields of a HeldJobTakeover. The last two take logarithmic time.
   const std::string& get_held_job_token() const { return data_.held_job_token; }
   bool is_outdated_in_held_job(TaskIndex task) const {
@@ -108,7 +112,8 @@ class JobGraph {
   uint32_t get_output_count(TaskIndex task) const { return first_outputs_[task + 1] - first_outputs_[task]; }
   // Returns the object indexes of the outputs of `task`.
   auto get_outputs(TaskIndex task) const { return std::views::iota(first_outputs_[task], first_outputs_[task + 1]); }
-  // Covers the command, the environment, the input paths, the content of uploads and the producers' fingerprints.
+  // Covers the command, the environment, the input paths, the content of uploads, the URL and the version of imports,
+  // and the producers' fingerprints.
   uint64_t get_fingerprint(TaskIndex task) const { return data_.tasks[task].fingerprint; }
   // The digest of outputs that `task` must reproduce, because --resume keeps results that descend from them. 0: any.
   uint64_t get_expected_digest(TaskIndex task) const {
@@ -141,6 +146,8 @@ class JobGraph {
   // Requires that the producer is an upload and that `object` has consumers. Takes logarithmic time.
   ObjectContent get_upload_content(ObjectIndex object) const;
   std::span<const UploadRecord> get_uploads() const { return data_.uploads; }
+  // Returns the source of a [files] entry that is a URL, whether or not it is needed. Takes logarithmic time.
+  std::optional<pb::VersionedSource> find_import_source(TaskIndex task) const;
   // Every task after all of its producers.
   std::span<const TaskIndex> get_topological_order() const { return topological_order_; }
   // The tasks that have neither results nor consumers, so that only their success matters. Without uploads. Ascending.
@@ -180,6 +187,7 @@ class JobGraph {
   void index_settings();
   void index_outputs();
   void index_edges();
+  void index_imports();
   void index_optional_inputs();
   void remove_repeated_inputs();
   absl::Status check_uploads() const;

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/units.h"
+#include "job/imports.h"
 #include "job/job_error.h"
 #include "job/job_graph.h"
 #include "job/job_limits.h"
@@ -306,7 +307,7 @@ void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
   for (const auto& [name_value, path] : value.GetObject()) {
     const std::string_view name = get_view(name_value);
     if (!path.IsString()) {
-      reject_key({key, {}, name}, "file {} must be a path; in TOML, a name that contains a dot needs quotes",
+      reject_key({key, {}, name}, "file {} must be a path or a URL; in TOML, a name that contains a dot needs quotes",
                  quote_text(name));
     }
     keys->files.emplace_back(name, parse_string(path, {key}));
@@ -344,11 +345,17 @@ void parse_hold_duration(const Value& value, std::string_view key, JobKeys* keys
   if (keys->hold_on_failure_ms > kMaxHoldMs) reject_key({key}, "\"hold_on_failure\" must be at most 365 days");
 }
 
+void parse_store(const Value& value, std::string_view key, JobKeys* keys) {
+  if (!value.IsString() && !value.IsFalse()) reject_key({key}, "\"store\" must be a URL or false");
+  keys->store_url = value.IsFalse() ? "" : parse_store_url(parse_string(value, {key}));
+}
+
 const KeyParser<JobKeys> kJobParsers[] = {
     {"name", HANDOFF_KEY_PARSER(keys->name = parse_string(value, {key}))},
     {"priority", HANDOFF_KEY_PARSER(keys->priority = parse_integer(value, key, -kMaxPriority, kMaxPriority))},
     {"max_failed_tasks", HANDOFF_KEY_PARSER(keys->max_failed_tasks = parse_integer(value, key, 0, INT32_MAX))},
     {"hold_on_failure", parse_hold_duration},
+    {"store", parse_store},
     {"files", parse_files},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
     {"tables", parse_tables, JobFormat::kToml},
@@ -417,7 +424,7 @@ JobKeys parse_job_keys(const Value& object, JobFormat format) {
 bool is_job_line(const Value& object) {
   return !object.HasMember("command") &&
          (object.HasMember("files") || object.HasMember("env") || object.HasMember("priority") ||
-          object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure"));
+          object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure") || object.HasMember("store"));
 }
 
 }  // namespace handoff

@@ -57,7 +57,8 @@ struct JobKeys {
   int32_t priority = 0;
   uint32_t max_failed_tasks = 0;
   uint64_t hold_on_failure_ms = 0;
-  std::vector<std::pair<std::string_view, std::string_view>> files;  // Name and path.
+  std::optional<std::string> store_url;                              // Empty for `false`.
+  std::vector<std::pair<std::string_view, std::string_view>> files;  // Name, and path or URL.
   std::vector<TableKeys> tables;                                     // TOML only.
   std::string environment;                                           // A list, sorted by name.
 };

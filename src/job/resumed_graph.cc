@@ -60,7 +60,10 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
   HANDOFF_CHECK(is_skipped.size() == graph.get_task_count(), "is_skipped has {} elements for {} tasks",
                 is_skipped.size(), graph.get_task_count());
   const GraphData& original = graph.get_data();
-  const auto is_replaced = [&](TaskIndex task) { return is_skipped[task] && !graph.get_settings(task).is_upload; };
+  const auto is_replaced = [&](TaskIndex task) {
+    // An import whose consumers are all skipped does not run in any case.
+    return is_skipped[task] && original.get_template(task).kind == TemplateKind::kCommand;
+  };
   GraphData data = original;
   data.expected_digests = std::move(expected_digests);
   data.output_time_limits_ns = std::move(output_time_limits_ns);

@@ -12,6 +12,7 @@
 #include "job/names.h"
 #include "job/output_patterns.h"
 #include "job/sample_sheet.h"
+#include "storage/url.h"
 
 namespace handoff {
 namespace {
@@ -291,6 +292,13 @@ std::string encode_as_component(std::string_view value) {
   return find_component_problem(encoded) ? format_checksum(hash_bytes(value)) : encoded;
 }
 
+// Escapes the values of `axes` for an HTTP URL, in which a `?`, `#` or `%` of a cell would otherwise be syntax.
+Assignment escape_values(const AxisList& axes, Assignment assignment, GraphBuilder* builder) {
+  for (const AxisId axis : axes)
+    assignment[axis] = builder->intern_string(escape_url_text(builder->get_data().get_string(assignment[axis]), "/:"));
+  return assignment;
+}
+
 }  // namespace
 
 ExpandedArray expand_task_array(std::string_view name, TaskKeys* keys, const AxisSpace& space, GraphBuilder* builder) {
@@ -342,6 +350,7 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
   const NamePattern pattern(path, space);
   ExpandedArray array{name, pattern.get_axes()};
   for (const AxisId axis : array.axes) array.filter.push_back({axis, kEmptyString, /*is_negated=*/true});
+  const bool is_http = path.starts_with("http://") || path.starts_with("https://");
   const uint32_t template_index = builder->add_file_template(array.axes.size());
   add_tasks(
       space, data, &array, [](const Selection&, Assignment*) {},
@@ -355,9 +364,9 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
           const bool fits_line = data.get_string(value).find_first_of("\t\r\n") == std::string_view::npos;
           values.push_back(fits_line ? value : StringId{values[index]});
         }
-        std::string local_path;
-        pattern.render_text(*assignment, data, &local_path);
-        builder->add_file(template_index, output_list, values, local_path, location);
+        std::string source;
+        pattern.render_text(is_http ? escape_values(array.axes, *assignment, builder) : *assignment, data, &source);
+        builder->add_file(template_index, output_list, values, source, location);
       });
   return array;
 }

@@ -21,8 +21,10 @@ constexpr uint32_t kMaxClassDistance = 8;
 void assign_classes(const JobGraph& graph, const DependencyGraph& dependencies, JobPlan* plan) {
   const auto get_class_key = [&](TaskIndex task) {
     const TaskSettings& settings = graph.get_settings(task);
-    return std::tuple(settings.array, settings.cpus, settings.memory_bytes, settings.disk_hint_bytes,
-                      settings.is_upload, std::min(dependencies.depths[task], kMaxClassDistance),
+    // Each import has a hint of its own, and those of similar sizes take similar times.
+    const uint64_t size_key = settings.is_import ? std::bit_width(settings.disk_hint_bytes) : settings.disk_hint_bytes;
+    return std::tuple(settings.array, settings.cpus, settings.memory_bytes, size_key, settings.is_upload,
+                      std::min(dependencies.depths[task], kMaxClassDistance),
                       std::min(dependencies.heights[task], kMaxClassDistance),
                       std::bit_width(graph.get_output_count(task)));
   };

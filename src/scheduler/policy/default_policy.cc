@@ -28,7 +28,9 @@ class DefaultPolicy : public Policy {
     for (const Change& change : changes) {
       if (change.kind == Change::kJobEnded || change.kind == Change::kJobStarted)
         planner_.cancel_plan(get_job_id(change.key));
-      if (change.kind == Change::kJobEnded) forget_job(state_, get_job_id(change.key));
+      if (change.kind != Change::kJobEnded) continue;
+      forget_job(state_, get_job_id(change.key));
+      import_pacer_.forget_job(get_job_id(change.key));
     }
     for (const Change& change : changes) {
       if (change.kind == Change::kWorkerChanged) update_worker(change.worker);
@@ -60,7 +62,7 @@ class DefaultPolicy : public Policy {
     refresh_jobs();
     place_tasks();
     review_deferred_tasks(is_tick);
-    dispatch_tasks(state_);
+    dispatch_tasks(state_, import_pacer_);
     start_transfers(state_);
     if (state_.dispatch_workers.empty() && unplaced_tasks_.empty()) planner_.start_plan();
     const bool is_building_problem = planner_.continue_plan();
@@ -101,6 +103,7 @@ class DefaultPolicy : public Policy {
     const Job* core_job = state_.core.find_live_job(id);
     if (core_job == nullptr) return;
     JobState& job = *(state_.jobs[id] = std::make_unique<JobState>(*core_job));
+    import_pacer_.add_job(*core_job);
     job.started_at = state_.core.get_time();
     job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
     for (const TaskIndex task : core_job->plan->task_order) {
@@ -171,6 +174,8 @@ class DefaultPolicy : public Policy {
         const WorkerEntry& worker = state_.core.get_worker(change.worker);
         residual.precision /= 1 + static_cast<double>(worker.incoming.transfer_count + worker.outgoing.transfer_count) /
                                       std::max(worker.cpus, 1U);
+        // The time of an import is that of its source.
+        if (job.job.graph->get_settings(index).is_import) residual.precision = 0;
         state_.cluster.add_run_sample(change.worker, residual, to_seconds(change.delay_us));
         state_.cluster.add_task_costs(worker, job.job.get_row(index));
         job.tasks[index].exited_at = state_.core.get_time() - change.delay_us;
@@ -294,6 +299,7 @@ class DefaultPolicy : public Policy {
 
   PolicyState state_;
   ZoneSurvey zone_survey_{state_};
+  ImportPacer import_pacer_{state_};
   Replicator replicator_;
   Planner planner_;
   absl::btree_set<JobId> changed_jobs_;     // They have deferred tasks, and one of their attempts has ended.

@@ -30,7 +30,8 @@ Candidate make_candidate(JobState& job, Priority priority, WorkerQueue* queue) {
 
 // Returns the heads of the worker's own queues and of the shared ones, the most urgent first. Heads that may wait for a
 // resource or for another worker are limited per kind, so that they hide no head that could start.
-Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_shared) {
+// The list has either imports or other tasks.
+Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_shared, bool lists_imports) {
   constexpr size_t kMaxQueueCount = 16;
   const WorkerEntry& worker = state.core.get_worker(index);
   const auto needs_only_slots = [&](const Candidate& head) {
@@ -41,7 +42,8 @@ Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_
   };
   Candidates candidates;
   absl::flat_hash_map<DemandKind, size_t> kind_counts;
-  const auto exceeds_kind_limit = [&](const Candidate& head) {
+  const auto is_left_out = [&](const Candidate& head) {
+    if (head.job->job.graph->get_settings(head.task).is_import != lists_imports) return true;
     if (needs_only_slots(head) || ++kind_counts[head.job->tasks[head.task].kind] <= kMaxQueueCount) return false;
     state.commands.count_lookups(1);
     return true;
@@ -50,7 +52,7 @@ Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_
   for (auto& [key, queue] : state.workers[index].queues) {
     if (queue.runnable.empty()) continue;
     const Candidate head = make_candidate(*state.find_job(std::get<1>(key)), *queue.runnable.begin(), &queue);
-    if (exceeds_kind_limit(head)) continue;
+    if (is_left_out(head)) continue;
     candidates.push_back(head);
     if (needs_only_slots(head) && ++startable_count == kMaxQueueCount) break;
   }
@@ -64,7 +66,7 @@ Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_
     for (const auto& [kind, queue] : job->shared_queues) {
       const std::optional<Priority> zone_head = find_zone_head(state, *job, queue, index);
       Candidate head = make_candidate(*job, zone_head.value_or(*queue.begin()), nullptr);
-      if (exceeds_kind_limit(head)) continue;
+      if (is_left_out(head)) continue;
       // Parts of its own group or of another zone are for other workers.
       for (const Candidate& own : std::span(candidates).first(own_count)) {
         if (own.job == job && (!zone_head || groups[own.task] == groups[head.task]))
@@ -142,20 +144,25 @@ bool has_better_worker(PolicyState& state, const JobState& job, TaskIndex task, 
 // One step for one worker. Each function returns whether it has changed a queue.
 class Dispatcher {
  public:
-  Dispatcher(PolicyState& state, WorkerIndex index)
-      : state_(state), worker_(state.core.get_worker(index)), entry_(state.workers[index]) {}
+  Dispatcher(PolicyState& state, ImportPacer& import_pacer, WorkerIndex index)
+      : state_(state),
+        import_pacer_(import_pacer),
+        worker_(state.core.get_worker(index)),
+        entry_(state.workers[index]) {}
 
   bool is_blocked() const { return is_blocked_; }
 
   bool take_step() {
     if (!entry_.is_usable || !state_.core.is_usable(worker_)) return false;
     retract_overtaken_attempts();
+    if (take_import_step()) return true;
     const uint32_t max_slots = worker_.cpus + count_lookahead_slots(state_, worker_);
     if (worker_.used_slots >= max_slots || !worker_.can_take_attempt()) return false;
     const bool is_ahead = worker_.used_slots >= worker_.cpus;
     // Set once a task that needs several slots waits for them: only tasks of its job that end by then may overtake it.
     std::optional<double> max_run_seconds;
-    const Candidates candidates = list_candidates(state_, worker_.index, !is_ahead || !state_.has_starving_worker());
+    const Candidates candidates =
+        list_candidates(state_, worker_.index, !is_ahead || !state_.has_starving_worker(), /*lists_imports=*/false);
     const bool is_turn_open =
         std::ranges::any_of(candidates, [&](const Candidate& head) { return continues_turn(head); });
     for (const Candidate& candidate : candidates) {
@@ -217,6 +224,25 @@ class Dispatcher {
   }
 
  private:
+  // Imports need no slot, so they have no part in the turns and reservations of the other tasks.
+  bool take_import_step() {
+    if (!import_pacer_.has_imports() || !worker_.can_take_attempt()) return false;
+    const JobState* waiting_job = nullptr;  // An import that has its home here cannot start, so no other is claimed.
+    for (const Candidate& candidate : list_candidates(state_, worker_.index, true, /*lists_imports=*/true)) {
+      JobState& job = *candidate.job;
+      const TaskIndex task = candidate.task;
+      if (!job.job.tasks[task].is_ready) return dequeue_task(state_, job, task), true;
+      if (candidate.queue == nullptr && waiting_job == &job) continue;
+      if (import_pacer_.should_start_import(job, task, worker_) &&
+          (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task))) {
+        if (job.tasks[task].stage == Stage::kAssigned) import_pacer_.record_import(job, task, worker_);
+        return true;
+      }
+      if (candidate.queue != nullptr) waiting_job = &job;
+    }
+    return false;
+  }
+
   std::tuple<TimeUs, JobId, DemandKind> make_turn(const Candidate& candidate) const {
     return {state_.core.get_time(), candidate.job->job.get_id(), candidate.job->tasks[candidate.task].get_slot_kind()};
   }
@@ -437,6 +463,7 @@ class Dispatcher {
   }
 
   PolicyState& state_;
+  ImportPacer& import_pacer_;
   const WorkerEntry& worker_;
   WorkerState& entry_;
   bool is_blocked_ = false;  // One of its own tasks must not start.
@@ -464,8 +491,8 @@ void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked
 }
 
 // Returns whether the worker has changed a queue.
-bool step_worker(PolicyState& state, WorkerIndex index) {
-  Dispatcher dispatcher(state, index);
+bool step_worker(PolicyState& state, ImportPacer& import_pacer, WorkerIndex index) {
+  Dispatcher dispatcher(state, import_pacer, index);
   const bool has_progressed = dispatcher.take_step();
   has_progressed ? state.request_dispatch(index)
                  : publish_load(state, state.core.get_worker(index), dispatcher.is_blocked());
@@ -474,7 +501,7 @@ bool step_worker(PolicyState& state, WorkerIndex index) {
 
 }  // namespace
 
-void dispatch_tasks(PolicyState& state) {
+void dispatch_tasks(PolicyState& state, ImportPacer& import_pacer) {
   constexpr int kMaxFailureCount = 16;
   for (const WorkBudget budget = state.make_budget(WorkBudget::kDispatch); !budget.is_spent();) {
     // The fastest idle workers are offered new shared tasks first. The next tick offers them to all.
@@ -489,7 +516,7 @@ void dispatch_tasks(PolicyState& state) {
           state.request_dispatch(std::get<2>(order));
           ++failure_count;
         } else {
-          failure_count += step_worker(state, std::get<2>(order)) ? 0 : 1;
+          failure_count += step_worker(state, import_pacer, std::get<2>(order)) ? 0 : 1;
         }
         next = state.idle_workers.upper_bound(order);
       }
@@ -499,7 +526,7 @@ void dispatch_tasks(PolicyState& state) {
     const WorkerIndex index = state.dispatch_workers.front();
     state.dispatch_workers.pop_front();
     state.workers[index].needs_dispatch = false;
-    step_worker(state, index);
+    step_worker(state, import_pacer, index);
   }
 }
 

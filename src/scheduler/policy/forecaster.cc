@@ -1,6 +1,7 @@
 #include "scheduler/policy/forecaster.h"
 
 #include "plan/forecast.h"
+#include "protocol/imports.h"
 #include "scheduler/policy/problem_builder.h"
 
 namespace handoff::policy {
@@ -12,7 +13,7 @@ uint32_t count_concurrent_tasks(const PolicyState& state, const Demand& demand) 
   for (const WorkerIndex index : state.core.get_live_workers()) {
     const WorkerEntry& worker = state.core.get_worker(index);
     if (!state.workers[index].is_usable || !worker.can_fit(demand)) continue;
-    uint64_t count = worker.cpus / worker.count_slots(demand);
+    uint64_t count = demand.cpus == 0 ? kMaxRunningImportCount : worker.cpus / worker.count_slots(demand);
     for (const ResourceCount& resource : demand.resources)
       count = std::min(count, worker.resources.at(resource.name) / resource.count);
     total_count += count;

@@ -263,7 +263,8 @@ class ProblemBuilder {
     if (!is_new) return entry->second;
     for (const WorkerIndex index : keys_.workers) {
       const WorkerEntry& worker = state_.core.get_worker(index);
-      uint64_t slot_count = worker.can_fit(demand) ? worker.count_slots(demand) : 0;
+      // A plan knows only slots, so an import counts as taking one.
+      uint64_t slot_count = worker.can_fit(demand) ? std::max(worker.count_slots(demand), 1U) : 0;
       // The units of a resource limit how many such tasks run at a time.
       for (const ResourceCount& resource : slot_count == 0 ? std::span<const ResourceCount>() : demand.resources) {
         if (resource.count > 0)
