@@ -34,7 +34,7 @@ struct Config {
   ResourceCounts resource_counts;
   std::string environment;  // Hello.environment.
   std::string zone;
-  bool is_ephemeral = false;  // DrainRequest.is_ephemeral.
+  bool is_ephemeral = false;  // Hello.is_ephemeral.
 
   // The duration of the drain that ends at `time_limit_us`.
   TimeUs get_final_drain_us() const { return std::min(drain_timeout_us, time_limit_us / 2); }

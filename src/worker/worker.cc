@@ -306,7 +306,6 @@ void Worker::report_drain() {
   pb::DrainRequest* request = context_.add_report()->mutable_drain_request();
   request->set_kill_after_ms(remaining_us / kMillisecond);
   request->set_was_signaled(was_drain_signaled_);
-  request->set_is_ephemeral(context_.config.is_ephemeral);
 }
 
 void Worker::advance_drain() {

@@ -35,7 +35,7 @@ uint64_t find_largest_limit(const State& state, const auto& indexes, const auto&
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
   const bool is_unreported = worker.session == SessionState::kAwaited;
   const bool has_replicas = is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty());
-  const bool is_deleted = worker.is_stopping() && worker.is_ephemeral;
+  const bool is_deleted = worker.record.is_ephemeral();
   const bool is_absent =
       !worker.record.is_replaced() && !is_deleted &&
       (is_unreported || worker.is_restart_expected() || (worker.record.is_draining() && has_replicas));

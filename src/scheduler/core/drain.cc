@@ -156,7 +156,6 @@ void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill
 void handle_drain_request(State& state, WorkerEntry& worker, const pb::DrainRequest& request) {
   worker.stopping_incarnation = worker.record.incarnation();
   worker.was_signaled = request.was_signaled();
-  worker.is_ephemeral = request.is_ephemeral();
   start_drain(state, worker, request.kill_after_ms());
 }
 

@@ -365,6 +365,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
     if (is_restarted) record.clear_drain_deadline_unix_ms();
     record.set_incarnation(hello.incarnation());
     record.set_lock_id(hello.lock_id());
+    record.set_is_ephemeral(hello.is_ephemeral());
     record.set_max_journal_position(0);
     record.set_hello_position(state.outbox.get_position());
     record.clear_first_unknown_job();

@@ -223,7 +223,6 @@ struct WorkerEntry {
   std::optional<TimeUs> lifetime_end;            // When its --time-limit ends the running attempts.
   std::optional<uint64_t> stopping_incarnation;  // That process has started a drain itself, and exits at its timeout.
   bool was_signaled = false;                     // The cause of that drain.
-  bool is_ephemeral = false;                     // Its directory is deleted after that drain.
   bool leaves_with_replicas = false;             // As its last Shutdown said.
   bool shared_only_machine = false;              // When the pool was last measured, no worker was on another machine.
   absl::btree_map<JobId, uint64_t> margin_copy_bytes;  // Third copies that did not leave half of the disk free.
@@ -259,7 +258,7 @@ struct WorkerEntry {
   // Whether its replicas are expected to stay, even if it is disconnected at the moment.
   bool keeps_replicas() const { return is_live() && !is_unreachable() && !record.is_draining(); }
   bool is_stopping() const { return stopping_incarnation == record.incarnation(); }
-  bool is_restart_expected() const { return is_stopping() && was_signaled && !is_ephemeral; }
+  bool is_restart_expected() const { return is_stopping() && was_signaled && !record.is_ephemeral(); }
   bool accepts_work() const { return can_serve() && !record.is_draining() && health.exclusion == Exclusion::kNone; }
   // Assignments must not fill the connection's queue, behind which the acknowledgements of heartbeats wait.
   bool can_take_attempt() const {

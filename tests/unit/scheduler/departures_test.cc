@@ -57,9 +57,8 @@ class DeparturesTest : public SchedulerTest {
     advance_time(3 * kLeaseUs);
   }
 
-  void request_own_drain(uint64_t worker_id, bool is_ephemeral = false) {
+  void request_own_drain(uint64_t worker_id) {
     pb::WorkerMessage message;
-    message.mutable_drain_request()->set_is_ephemeral(is_ephemeral);
     message.mutable_drain_request()->set_was_signaled(true);
     send_message(worker_id, message);
     advance_time(kSecond);
@@ -177,17 +176,28 @@ TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfAWorkerThatLeftInMidDrain) {
 }
 
 TEST_F(DeparturesTest, TakeoverRunsTheProducerOfTheOutputOfAnEphemeralWorker) {
+  ephemeral_worker_ids_ = {1};
   hold_job();
-  request_own_drain(1, /*is_ephemeral=*/true);
+  request_own_drain(1);
   responsive_worker_ids_ = {};
   scheduler_->handle_disconnect(1);
   replace_first_worker(2);
   EXPECT_EQ(resume_job(), 0);
 }
 
+TEST_F(DeparturesTest, EphemeralWorkerThatExitsDuringAnOutageIsNotAbsent) {
+  ephemeral_worker_ids_ = {1};
+  hold_job();
+  restart_scheduler();
+  responsive_worker_ids_ = {};
+  replace_first_worker(2);
+  EXPECT_EQ(resume_job(), 0);
+}
+
 TEST_F(DeparturesTest, NeverTaskDoesNotWaitForAnEphemeralWorker) {
+  ephemeral_worker_ids_ = {9};
   connect_worker(9);
-  request_own_drain(9, /*is_ephemeral=*/true);
+  request_own_drain(9);
   store_output();
   EXPECT_EQ(query_status(1).job_status().task_counts().finished(), 1);
 }
