@@ -266,9 +266,12 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
   if (index >= attempt.sandbox->get_declared_output_count()) {
     return respond(absl::InvalidArgumentError("the task does not list this name in `outputs`"));
   }
-  if (!attempt.put_responders.try_emplace(index, respond).second) {
+  if (attempt.put_responders.contains(index)) {
     return respond(absl::AlreadyExistsError("this attempt has already put the output, and the first bytes stay"));
   }
+  if (!request.announced_source().empty())
+    return record_put_source(attempt.sandbox, index, request.announced_source(), std::move(respond));
+  attempt.put_responders.emplace(index, std::move(respond));
   if (!request.source_error().empty()) {
     const std::lock_guard lock(attempt.sandbox->puts_mutex);
     attempt.sandbox->put_source_error = absl::UnavailableError(request.source_error());
@@ -287,6 +290,18 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
     content->is_directory = request.is_directory();
     replicas_.publish_replicas({id},
                                [=](const absl::Status& status) { status.ok() ? finish(content) : finish(status); });
+  });
+}
+
+void AttemptHost::record_put_source(const std::shared_ptr<Sandbox>& sandbox, uint32_t output_index,
+                                    const std::string& path, PutServer::Responder respond) {
+  asio::post(loop_.file_pool, [this, sandbox, output_index, path, respond = std::move(respond)]() mutable {
+    PutSource source(path == "-" ? "" : path);
+    {
+      const std::lock_guard lock(sandbox->puts_mutex);
+      sandbox->put_sources.insert_or_assign(output_index, std::move(source));
+    }
+    asio::post(loop_.io_context, [respond = std::move(respond)] { respond(absl::OkStatus()); });
   });
 }
 

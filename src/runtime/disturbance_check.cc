@@ -2,14 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "protocol/attempt_exit.h"
-#include "worker/context.h"
-
 namespace handoff::worker {
 namespace {
 
-// A command that reports ENOSPC may have removed its partial output, so it is believed below this much free space.
-constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
 constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
 // A signal for all processes may reach a task before the supervisor. A failure waits this long for the latter, and
 // longer if such a signal has ended a process. A success waits only if the worker has just had a signal.
@@ -48,13 +43,7 @@ void DisturbanceCheck::check_exit(Sandbox& sandbox, bool has_terminated_process,
 
 void DisturbanceCheck::excuse_by_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit) const {
   const uint64_t free_bytes = free_space_.measure_bytes();
-  const bool reports_no_space =
-      exit.stderr_tail().find("No space left on device",
-                              subtract_saturating(exit.stderr_tail().size(), kLogTailBytes)) != std::string::npos;
-  if (!free_space_.was_full_since(std::min(sandbox.created_at_us, get_time_us() - kFullDiskMemoryUs)) &&
-      !(reports_no_space && free_bytes < kNearlyFullFileSystemBytes)) {
-    return;
-  }
+  if (!free_space_.was_full_since(std::min(sandbox.created_at_us, get_time_us() - kFullDiskMemoryUs))) return;
   exit.set_was_file_system_full(true);
   if (exit.outcome() == pb::OUTCOME_DISK_FULL) return;
   exit.set_outcome(pb::OUTCOME_DISK_FULL);

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "runtime/background_waiter.h"
 #include "runtime/process_launcher.h"
+#include "runtime/task_error.h"
 
 namespace handoff::worker {
 

@@ -97,6 +97,11 @@ bool wait_for_leader(pid_t leader, const ProcessHandle& handle, siginfo_t& infor
   return true;
 }
 
+bool is_zombie_child(pid_t process) {
+  siginfo_t information{};
+  return ::waitid(P_PID, process, &information, WEXITED | WNOHANG | WNOWAIT) == 0 && information.si_pid != 0;
+}
+
 TimeUs to_time_us(const timeval& time) { return time.tv_sec * kSecond + time.tv_usec; }
 
 void add_usage(const rusage& usage, ProcessExit& exit) {
@@ -219,6 +224,7 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
     if (!orphans.members.empty() && information.si_code == CLD_EXITED && information.si_status == 0) {
       wait_for_background();
     }
+    if (!orphans.members.empty()) record_orphan_statuses(handle);
     ::kill(-handle.leader_, SIGKILL);
     orphans = kill_orphans(handle, std::move(orphans));
     if (!has_leader_exited) orphans.members.push_back(leader);
@@ -287,7 +293,12 @@ ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
   return list_process_trees(std::move(roots));
 }
 
-std::map<pid_t, OrphanStatus> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
+void ProcessLauncher::record_orphan_statuses(const ProcessHandle& handle) {
+  const std::lock_guard lock(mutex_);
+  get_run(handle).records_orphan_statuses = true;
+}
+
+std::map<pid_t, int> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
   return std::exchange(get_run(handle).orphan_statuses, {});
 }
@@ -316,8 +327,11 @@ bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
   if (::waitid(P_PID, orphan, &information, WEXITED | WNOHANG | WNOWAIT) != 0) return !is_holder;
   if (information.si_pid == 0) return false;
   const int status = information.si_code == CLD_EXITED ? W_EXITCODE(information.si_status, 0) : information.si_status;
-  if (status != 0)
-    owner->orphan_statuses[orphan] = {status, is_fork_without_exec(orphan) ? "" : read_program_name(orphan)};
+  if (status != 0 && owner->records_orphan_statuses) {
+    owner->orphan_statuses[orphan] = status;
+  } else if (status != 0 && is_zombie_child(owner->handle->leader_)) {
+    return false;
+  }
   if (is_holder) return owner->has_holder_exited = true;
   rusage usage{};
   ::wait4(orphan, nullptr, WNOHANG, &usage);

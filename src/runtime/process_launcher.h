@@ -46,12 +46,6 @@ struct ProcessExit {
   uint64_t max_resident_bytes = 0;  // Of one process, with mapped files. 0: no more than the worker's own.
 };
 
-// A process that has outlived its parent, and has then ended with a nonzero status.
-struct OrphanStatus {
-  int wait_status = 0;
-  std::string program;  // The name of the last one that it has executed, or "" for a subshell.
-};
-
 // Lets other threads observe and kill one run of a command.
 class ProcessHandle {
  public:
@@ -95,15 +89,18 @@ class ProcessLauncher {
   // Lists the processes of a run: its first one, even after its exit, the orphans that have its tag, its session, or a
   // directory or an open file below its working directory, and their descendants. Does not scan /proc.
   ProcessSet list_processes(const ProcessHandle& handle);
-  bool has_orphans(const ProcessHandle& handle) { return !collect_orphans_of(&handle).members.empty(); }
+  std::vector<pid_t> list_orphans(const ProcessHandle& handle) { return collect_orphans_of(&handle).members; }
 
   // Reaps the zombie that reserves the session's id, at first the leader, so that a helper such as `tail --pid $$`
   // ends. An orphan reserves that id instead, or if none is left in the session, that of its own session, which then
   // counts as the run's. Only during `wait_for_background`.
   void reap_leader(ProcessHandle& handle);
 
-  // Returns the run's orphans that have failed since the last call. Only during run_command.
-  std::map<pid_t, OrphanStatus> take_orphan_statuses(const ProcessHandle& handle);
+  // An orphan that fails is reaped and ignored while the first process runs. From the exit of that process until this
+  // call, it stays a zombie among the orphans. Afterwards it is reaped, and its status is recorded.
+  void record_orphan_statuses(const ProcessHandle& handle);
+  // Returns the nonzero wait statuses that were recorded since the last call. Both only during run_command.
+  std::map<pid_t, int> take_orphan_statuses(const ProcessHandle& handle);
 
   // Reaps orphans that have exited, and kills those without an owner that are older than every running command.
   void collect_orphans() { collect_orphans_of(nullptr); }
@@ -117,7 +114,8 @@ class ProcessLauncher {
     const Command* command = nullptr;
     TimeUs started_at_us = 0;
     ProcessExit exit;  // Accumulates the usage of the reaped orphans.
-    std::map<pid_t, OrphanStatus> orphan_statuses;
+    bool records_orphan_statuses = false;
+    std::map<pid_t, int> orphan_statuses;
     pid_t session_holder = 0;  // Reserves the id of the session, as a zombie if necessary. 0: the leader.
     bool has_holder_exited = false;
   };

@@ -6,7 +6,6 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "protocol/ids.h"
-#include "runtime/process_tree.h"
 
 namespace handoff::worker {
 namespace {
@@ -22,17 +21,6 @@ uint64_t read_tag(pid_t process) {
 }
 
 }  // namespace
-
-bool is_in_own_attempt(pid_t process) {
-  static const uint64_t kOwnTag = read_tag(0);
-  const bool has_tag = kOwnTag / kTagBit == 1;
-  static const pid_t kOwnId = read_own_process_id();
-  if (kOwnId == ::getpid()) return ::getsid(process) == ::getsid(0) || (has_tag && read_tag(process) == kOwnTag);
-  // System calls would take the id for one of this PID namespace.
-  static const pid_t kOwnSession = read_session(kOwnId);
-  const std::string limits = read_file(fmt::format("/proc/{}/limits", process)).value_or("");
-  return read_session(process) == kOwnSession || (has_tag && parse_labeled_number(limits, "Max file locks") == kOwnTag);
-}
 
 ProcessTags::ProcessTags(int lock_descriptor) {
   struct stat status;

@@ -14,9 +14,6 @@ namespace handoff::worker {
 // and one of the supervisor's slots.
 inline constexpr auto kTagResource = RLIMIT_LOCKS;
 
-// Whether the process, by its id in /proc, has the session or the tag of the caller, which is a process of a task.
-bool is_in_own_attempt(pid_t process);
-
 class ProcessTags {
  public:
   // The tags derive from the inode of the directory's lock file. No other live worker has them, and the next worker on

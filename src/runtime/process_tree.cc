@@ -6,7 +6,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
-#include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -19,12 +18,9 @@ namespace handoff::worker {
 namespace {
 
 // Field numbers of /proc/PID/stat, as in proc(5).
-constexpr size_t kSessionField = 6;
 constexpr size_t kFlagsField = 9;
 constexpr size_t kStartTimeField = 22;
-constexpr uint64_t kExitingFlag = 0x4;           // PF_EXITING.
-constexpr uint64_t kForkWithoutExecFlag = 0x40;  // PF_FORKNOEXEC.
-constexpr size_t kMaxCommandLineBytes = 200;
+constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING.
 
 std::string read_text(const std::string& path) { return read_file(path).value_or(""); }
 
@@ -80,8 +76,6 @@ std::vector<pid_t> list_threads(pid_t process) { return list_numeric_entries(fmt
 
 std::vector<pid_t> parse_process_ids(const std::string& text) { return parse_numbers(absl::StrSplit(text, ' ')); }
 
-pid_t read_own_process_id() { return static_cast<pid_t>(parse_labeled_number(read_link("/proc/self"), "")); }
-
 std::vector<pid_t> list_all_processes() { return list_numeric_entries("/proc"); }
 
 ProcessSet list_process_trees(std::vector<pid_t> roots) {
@@ -105,10 +99,6 @@ std::optional<TimeUs> read_start_time(pid_t process) {
   return static_cast<TimeUs>(*tick_count + 1) * (kSecond / ::sysconf(_SC_CLK_TCK));
 }
 
-pid_t read_session(pid_t process) {
-  return static_cast<pid_t>(read_stat_field(process, process, kSessionField).value_or(-1));
-}
-
 pid_t read_parent(pid_t process) {
   return static_cast<pid_t>(parse_labeled_number(read_text(fmt::format("/proc/{}/status", process)), "\nPPid:"));
 }
@@ -119,32 +109,8 @@ std::string read_program_name(pid_t process) {
   return std::string(absl::StripTrailingAsciiWhitespace(read_text(fmt::format("/proc/{}/comm", process))));
 }
 
-bool is_fork_without_exec(pid_t process) {
-  return (read_stat_field(process, process, kFlagsField).value_or(0) & kForkWithoutExecFlag) != 0;
-}
-
 std::vector<std::string> read_arguments(pid_t process) {
   return absl::StrSplit(read_text(fmt::format("/proc/{}/cmdline", process)), '\0', absl::SkipEmpty());
-}
-
-bool is_broken_pipe(pid_t process, int descriptor) {
-  if (!read_descriptor_target(process, descriptor).starts_with("pipe:")) return false;
-  const int flags = (descriptor == STDIN_FILENO ? O_RDONLY : O_WRONLY) | O_NONBLOCK | O_CLOEXEC;
-  const absl::StatusOr<FileDescriptor> pipe = open_file(fmt::format("/proc/{}/fd/{}", process, descriptor), flags);
-  if (!pipe.ok()) return false;
-  pollfd request{pipe->get(), 0, 0};  // POLLHUP and POLLERR are always reported.
-  return ::poll(&request, 1, 0) == 1;
-}
-
-std::string describe_process(pid_t process) {
-  // A subshell has the command line of its whole script, so the program that it waits for is the better name.
-  const ProcessSet tree = is_fork_without_exec(process) ? list_process_trees({process}) : ProcessSet();
-  if (const auto program = std::ranges::find_if_not(tree, is_fork_without_exec); program != tree.end())
-    process = *program;
-  std::string command_line = read_text(fmt::format("/proc/{}/cmdline", process)).substr(0, kMaxCommandLineBytes);
-  std::ranges::replace_if(command_line, absl::ascii_iscntrl, ' ');
-  absl::StripTrailingAsciiWhitespace(&command_line);
-  return fmt::format("process {} ({})", process, command_line);
 }
 
 std::string read_working_directory(pid_t process) { return read_link(fmt::format("/proc/{}/cwd", process)); }
@@ -177,21 +143,6 @@ std::optional<struct stat> stat_if_writable(const OpenFile& file) {
   struct stat status;
   return is_open_for_writing(file) && ::stat(file.link_path.c_str(), &status) == 0 ? std::optional(status)
                                                                                    : std::nullopt;
-}
-
-std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory) {
-  std::vector<ino_t> inodes;
-  const pid_t thread = find_live_thread(process).value_or(process);
-  for (absl::string_view line : absl::StrSplit(read_text(fmt::format("/proc/{}/maps", thread)), '\n')) {
-    // ADDRESSES PERMISSIONS OFFSET DEVICE INODE PATH
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
-    ino_t inode = 0;
-    if (fields.size() == 6 && fields[1] == "rw-s" && fields[5].find(directory) != std::string::npos &&
-        absl::SimpleAtoi(fields[4], &inode)) {
-      inodes.push_back(inode);
-    }
-  }
-  return inodes;
 }
 
 MemoryUsage measure_memory(const ProcessSet& processes) {

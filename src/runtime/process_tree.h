@@ -24,9 +24,6 @@ std::vector<pid_t> parse_process_ids(const std::string& text);
 // Returns the number that follows `label` in `text`, or 0.
 uint64_t parse_labeled_number(const std::string& text, const std::string& label, int base = 10);
 
-// The id under which /proc lists this process. It is not getpid() in a container that has the machine's /proc.
-pid_t read_own_process_id();
-
 std::vector<pid_t> list_all_processes();
 std::vector<pid_t> list_threads(pid_t process);
 
@@ -36,25 +33,16 @@ ProcessSet list_process_trees(std::vector<pid_t> roots);
 // Returns the start time of the process on the clock of get_time_us, rounded up to a clock tick.
 std::optional<TimeUs> read_start_time(pid_t process);
 
-// Like getsid(2), for the ids of /proc.
-pid_t read_session(pid_t process);
-
 // Returns 0 if the process is gone or has no parent.
 pid_t read_parent(pid_t process);
 
 // Whether the process is gone or has begun to exit.
 bool has_exited(pid_t process);
 
-// Whether the process still runs its parent's program, as a subshell does.
-bool is_fork_without_exec(pid_t process);
-
 std::vector<std::string> read_arguments(pid_t process);
 
 // The first 15 bytes of the name of its program. Unlike the arguments, they outlast the exit.
 std::string read_program_name(pid_t process);
-
-// Returns text such as "process 123 (gzip -9)".
-std::string describe_process(pid_t process);
 
 // Returns "" if the process is gone or belongs to another user.
 std::string read_working_directory(pid_t process);
@@ -75,9 +63,6 @@ bool is_open_for_writing(const OpenFile& file);
 // Returns the status of the file if it is open for writing.
 std::optional<struct stat> stat_if_writable(const OpenFile& file);
 
-// Returns the inodes of the files below `directory` that the process has mapped as shared and writable.
-std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory);
-
 struct MemoryUsage {
   uint64_t total_bytes = 0;            // Anonymous and shared memory. A page counts for each mapping of it.
   uint64_t max_mapped_file_bytes = 0;  // The most that one process has resident of mapped files.
@@ -91,10 +76,6 @@ uint64_t measure_distinct_memory(const ProcessSet& processes);
 
 // The peak of this process's address space. ru_maxrss also includes that of the program that spawned it.
 uint64_t read_own_peak_resident_bytes();
-
-// Whether `descriptor` is stdin and a pipe without a writer, or stdout and a pipe without a reader. A process that
-// outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
-bool is_broken_pipe(pid_t process, int descriptor);
 
 bool shares_memory_with_parent(pid_t process);
 

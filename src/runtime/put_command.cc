@@ -12,7 +12,6 @@
 #include "base/file_time.h"
 #include "base/random.h"
 #include "runtime/put_socket.h"
-#include "runtime/put_wait.h"
 #include "runtime/worker_main.h"
 #include "store/writeback.h"
 
@@ -45,13 +44,15 @@ absl::Status put_output(const std::string& name, const std::string& file) {
   pb::PutRequest request;
   request.set_token(token);
   request.set_output_name(name);
+  // A pipe such as /dev/fd/63 has no canonical path.
+  const std::filesystem::path source_path = file == "-" ? "" : std::filesystem::canonical(file, error);
+  request.set_announced_source(source_path.empty() ? "-" : source_path.native());
+  HANDOFF_RETURN_IF_ERROR(send_put_request(socket_path, request));
+  request.clear_announced_source();
   request.set_staged_name("put-" + generate_random_hex(8));
   request.set_is_directory(file != "-" && std::filesystem::is_directory(file, error));
   const std::filesystem::path staged_path = std::filesystem::path(directory) / request.staged_name();
   const absl::Cleanup remove_staged_file = [&] { ::unlink(staged_path.c_str()); };
-  const char* timeout_text = std::getenv(kPutTimeoutVariable);
-  const uint64_t timeout_ms = timeout_text == nullptr ? 0 : std::strtoull(timeout_text, nullptr, 10);
-  if (file != "-") HANDOFF_RETURN_IF_ERROR(wait_for_writers(file, timeout_ms));
   HANDOFF_RETURN_IF_ERROR(stage_bytes(file, request.is_directory(), staged_path));
   if (file != "-") request.set_source_error(std::string(get_message(take_writeback_errors(file))));
   return send_put_request(socket_path, request);

@@ -46,7 +46,7 @@ absl::Status send_put_request(const std::filesystem::path& socket_path, const pb
   if (!send_packet(socket.get(), request) || !receive_packet(socket.get(), reply)) {
     return absl::UnavailableError("the worker closed the connection without a reply");
   }
-  return reply.is_journaled() ? absl::OkStatus() : absl::FailedPreconditionError(reply.error());
+  return reply.is_accepted() ? absl::OkStatus() : absl::FailedPreconditionError(reply.error());
 }
 
 absl::StatusOr<FileDescriptor> PutServer::listen(const std::filesystem::path& path) {
@@ -86,7 +86,7 @@ void PutServer::accept_connection() {
     if (error || !receive_packet(socket->native_handle(), request)) return;
     handler_(request, [socket](const absl::Status& status) {
       pb::PutReply reply;
-      reply.set_is_journaled(status.ok());
+      reply.set_is_accepted(status.ok());
       reply.set_error(std::string(get_message(status)));
       send_packet(socket->native_handle(), reply);
     });

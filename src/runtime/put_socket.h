@@ -18,7 +18,6 @@ inline constexpr char kPutSocketName[] = "put.socket";
 inline constexpr char kPutSocketVariable[] = "HANDOFF_PUT_SOCKET";
 inline constexpr char kPutDirectoryVariable[] = "HANDOFF_PUT_DIRECTORY";
 inline constexpr char kPutTokenVariable[] = "HANDOFF_PUT_TOKEN";
-inline constexpr char kPutTimeoutVariable[] = "HANDOFF_PUT_TIMEOUT_MS";  // TaskSpec.background_timeout_ms.
 
 // Sends the request and blocks until the reply. Returns the worker's refusal as an error.
 absl::Status send_put_request(const std::filesystem::path& socket_path, const pb::PutRequest& request);

@@ -10,7 +10,7 @@
 #include "base/archive.h"
 #include "base/file.h"
 #include "base/file_time.h"
-#include "runtime/container_orphans.h"
+#include "runtime/wrapped_command.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -89,15 +89,14 @@ absl::StatusOr<std::string> reject_process_links(const std::string& path) {
   return path;
 }
 
-// A wrapper may show the command other files at the paths outside its sandbox, unless its shell has seen the worker's
-// mounts; see container_shell.cc.
+// A wrapper may show the command other files at the paths outside its sandbox, unless it has the worker's mounts.
 absl::StatusOr<std::string> reject_container_links(const Sandbox& sandbox, const std::string& path) {
   HANDOFF_RETURN_IF_ERROR(reject_process_links(path).status());
   std::error_code error;
   const std::string target = std::filesystem::canonical(path, error);
   if (error) return make_errno_status(error.value(), path);
   if (target.starts_with(std::filesystem::weakly_canonical(sandbox.path, error).native() + "/") ||
-      ::access((sandbox.get_auxiliary_directory() + "/same-mounts").c_str(), F_OK) == 0) {
+      sandbox.has_worker_mounts) {
     return path;
   }
   return absl::InvalidArgumentError(fmt::format(
@@ -145,6 +144,18 @@ absl::Status describe_output_error(const absl::Status& status, const std::string
   return is_task_error ? absl::InvalidArgumentError(result.message()) : result;
 }
 
+absl::Status check_put_sources(const Sandbox& sandbox) {
+  const std::lock_guard lock(sandbox.puts_mutex);
+  for (const auto& [index, source] : sandbox.put_sources) {
+    if (!sandbox.puts.contains(index) || !source.has_changed()) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("output {} may be incomplete: {} has changed since the start of its `handoff put`. Wait for its "
+                    "writers before the put, and delete it before you use its name again",
+                    sandbox.get_spec().output_names(static_cast<int>(index)), source.get_path()));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 ObjectId Sandbox::get_output_id(uint32_t index) const {
@@ -171,7 +182,7 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const std::string output_list = format_output_list(spec);
   HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
   if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
-  HANDOFF_RETURN_IF_ERROR(install_container_reaper(sandbox, claim_disk));
+  HANDOFF_RETURN_IF_ERROR(install_reaper(sandbox, claim_disk));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_output_list_path(), output_list));
   return stager.stage_inputs(*sandbox.assign, sandbox.inputs, sandbox.path, claim_disk, sandbox.reservation,
@@ -180,6 +191,7 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
 
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, ReplicaStore& store,
                                                          std::vector<ObjectId>& stored_ids) {
+  HANDOFF_RETURN_IF_ERROR(check_put_sources(sandbox));
   uint64_t stored_bytes = 0;  // Of the outputs that have left the sandbox.
   std::optional<uint64_t> total_bytes;
   const DiskClaim claim_disk = [&](uint64_t size_bytes) {

@@ -14,6 +14,7 @@
 #include "runtime/disk_reservation.h"
 #include "runtime/input_stager.h"
 #include "runtime/process_launcher.h"
+#include "runtime/put_source.h"
 #include "runtime/sandbox_pool.h"
 #include "worker/effects.h"
 
@@ -36,7 +37,7 @@ struct Sandbox {
   std::string get_auxiliary_directory() const { return get_spec().has_wrapper() ? path + "/work/.handoff" : path; }
   std::string get_input_list_path() const { return get_auxiliary_directory() + "/inputs.tsv"; }
   std::string get_output_list_path() const { return get_auxiliary_directory() + "/outputs.tsv"; }
-  // Names the processes that the attempt waits for. It is a file, because a shell inside a container writes it too.
+  // Names the processes that the attempt waits for. It is a file, because the reaper inside a wrapper writes it too.
   std::string get_background_list_path() const { return get_auxiliary_directory() + "/background"; }
 
   DiskReservation reservation;
@@ -47,6 +48,7 @@ struct Sandbox {
   std::string short_temporary_directory;  // See TemporaryDirectories.
   std::string program_directory;          // Likewise: a path of DIRECTORY/bin that PATH can hold.
   bool may_reuse_directory = false;
+  bool has_worker_mounts = false;  // The reaper inside the wrapper has seen the same files at absolute paths.
   const TimeUs created_at_us = get_time_us();
   TimeUs started_at_us = 0;
   std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.
@@ -56,10 +58,11 @@ struct Sandbox {
   StagedInputs staged;
   InputLinks& links = staged.links;
   ProcessHandle process;
-  mutable std::mutex puts_mutex;           // Guards the next three while the command runs.
-  std::map<uint32_t, ObjectContent> puts;  // By output index.
-  std::map<ino_t, uint64_t> put_sizes;     // By the inode of the staged file, from before it leaves the sandbox.
-  absl::Status put_source_error;           // See PutRequest.source_error.
+  mutable std::mutex puts_mutex;              // Guards the next four while the command runs.
+  std::map<uint32_t, ObjectContent> puts;     // By output index.
+  std::map<uint32_t, PutSource> put_sources;  // Likewise. Includes those of puts that have failed.
+  std::map<ino_t, uint64_t> put_sizes;        // By the inode of the staged file, from before it leaves the sandbox.
+  absl::Status put_source_error;              // See PutRequest.source_error.
 };
 
 struct SandboxUsage {
@@ -75,7 +78,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
                            std::optional<ObjectId>& failed_input);
 
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives
-// the new replicas, also after an error. An output that is absent or has an unsupported type is kInvalidArgument.
+// the new replicas, also after an error. An output that is absent, has an unsupported type, or whose PutSource has
+// changed is kInvalidArgument.
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, ReplicaStore& store,
                                                          std::vector<ObjectId>& stored_ids);
 

@@ -8,11 +8,13 @@
 #include "base/file.h"
 #include "base/shortage.h"
 #include "protocol/attempt_exit.h"
-#include "runtime/container_shell.h"
+#include "runtime/background_processes.h"
 #include "runtime/machine_limits.h"
 #include "runtime/put_socket.h"
+#include "runtime/reaper/processes.h"
 #include "runtime/temporary_directory.h"
 #include "runtime/undeclared_outputs.h"
+#include "runtime/wrapped_command.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -53,6 +55,8 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, const DisturbanceCheck& distur
     : launcher_(launcher),
       disturbance_check_(disturbance_check),
       incarnation_(config.incarnation),
+      worker_name_(config.name),
+      put_socket_path_(worker_directory / kPutSocketName),
       older_oom_kill_count_(read_oom_kill_count()),
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
   Environment inherited = {{"PATH", "/usr/local/bin:/usr/bin:/bin"}};
@@ -63,8 +67,6 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, const DisturbanceCheck& distur
     return name == "HANDOFF_ACCESS" || name == "HANDOFF_MEMORY" || name == "HANDOFF_TASK_INDEX" || name == "TMOUT" ||
            name.starts_with("HANDOFF_RESOURCE_");
   });
-  inherited["HANDOFF_WORKER"] = config.name;
-  inherited[kPutSocketVariable] = (worker_directory / kPutSocketName).string();
   inherited_search_path_ = inherited["PATH"];
   inherited_java_options_ = inherited[kJavaOptionsVariable];
   for (const auto& [name, value] : inherited) inherited_assignments_.emplace_back(name, name + "=" + value);
@@ -82,9 +84,10 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, con
   for (auto& [name, value] : list_task_variables(spec, sandbox.assign->id())) environment[name] = std::move(value);
   environment["HANDOFF_INPUTS"] = sandbox.get_input_list_path();
   environment["HANDOFF_OUTPUTS"] = sandbox.get_output_list_path();
+  environment["HANDOFF_WORKER"] = worker_name_;
+  environment[kPutSocketVariable] = put_socket_path_;
   environment[kPutDirectoryVariable] = sandbox.path;
   environment[kPutTokenVariable] = std::to_string(sandbox.id + incarnation_);
-  environment[kPutTimeoutVariable] = std::to_string(spec.background_timeout_ms());
   return environment;
 }
 
@@ -99,8 +102,8 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
                   .stderr_path = sandbox.get_stderr_path()};
   if (sandbox.staged.overlay) command.namespace_descriptors = sandbox.staged.overlay->list_namespace_descriptors();
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
-  ContainerShell container_shell(sandbox);
-  if (const absl::Status status = container_shell.insert_shell(&command.arguments); !status.ok()) {
+  WrappedCommand wrapped_command(sandbox);
+  if (const absl::Status status = wrapped_command.insert_reaper(environment, command.arguments); !status.ok()) {
     return {.sandbox = sandbox.id, .exit = make_error_exit(status)};
   }
   command.arguments.push_back(nullptr);
@@ -115,11 +118,12 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   if (!log_watch.ok()) return {.sandbox = sandbox.id, .exit = make_error_exit(log_watch.status())};
 
   sandbox.started_at_us = get_time_us();
-  BackgroundWaiter waiter(launcher_, sandbox);
-  std::optional<TaskError> error;
-  const ProcessExit process_exit =
-      launcher_.run_command(command, sandbox.process, [&] { error = waiter.wait_for_processes(); });
-  if (!error) error = container_shell.find_error(process_exit);
+  // Under a wrapper, this verdict covers the wrapper's own processes, and the reaper's those of the command.
+  reaper::Verdict verdict;
+  ProcessExit process_exit = launcher_.run_command(
+      command, sandbox.process, [&] { verdict = wait_for_background_processes(launcher_, sandbox); });
+  std::optional<TaskError> error = wrapped_command.apply_report(process_exit);
+  if (verdict.kind != reaper::Verdict::Kind::kSucceeded) error = make_verdict_error(spec, verdict);
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0) {
     error = find_undeclared_outputs(sandbox);
     if (!error && *log_watch) error = (*log_watch)->find_reopened_log();
@@ -128,8 +132,10 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   if (process_exit.unkillable_process != 0) {
     // This outcome allows no retry, which would run beside the process.
     event.exit.set_outcome(pb::OUTCOME_BACKGROUND_TIMEOUT);
+    reaper::ProcessNames name;
+    reaper::append_process_name(process_exit.unkillable_process, name);
     event.exit.set_message(fmt::format("the worker is not permitted to kill {}, which still runs; end it as its user",
-                                       describe_process(process_exit.unkillable_process)));
+                                       name.size > 0 ? name.get_view() : "a process"));
     return event;
   }
   if (process_exit.has_short_write) {
@@ -144,7 +150,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   }
   const bool has_terminated_process =
       is_termination_signal(get_fatal_signal(process_exit.exit_code, process_exit.signal_number)) ||
-      std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal);
+      verdict.has_termination_signal || wrapped_command.has_termination_signal();
   disturbance_check_.check_exit(sandbox, has_terminated_process, event.exit);
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
   sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&

@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "runtime/background_waiter.h"
 #include "runtime/disturbance_check.h"
 #include "runtime/log_watcher.h"
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox.h"
+#include "runtime/task_error.h"
 
 namespace handoff::worker {
 
@@ -40,6 +40,8 @@ class TaskRunner {
   ProcessLauncher& launcher_;
   const DisturbanceCheck& disturbance_check_;
   const uint64_t incarnation_;
+  const std::string worker_name_;
+  const std::string put_socket_path_;
   LogWatcher log_watcher_;
   std::string inherited_search_path_;
   std::string inherited_java_options_;

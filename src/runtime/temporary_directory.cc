@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/checksum.h"
+#include "runtime/reaper/protocol.h"
 
 namespace handoff::worker {
 namespace {
@@ -29,12 +30,9 @@ std::string choose_temporary_directory(const Sandbox& sandbox) {
 }
 
 std::string format_java_options(const std::string& directory, const std::string& user_options) {
-  // The JVM splits the variable at spaces outside quotes, and the last value of a property counts.
-  const char* quote = directory.find('"') != directory.npos               ? "'"
-                      : directory.find_first_of(" \t'") != directory.npos ? "\""
-                                                                          : "";
-  return fmt::format("-Djava.io.tmpdir={0}{1}{0}{2}{3}", quote, directory, user_options.empty() ? "" : " ",
-                     user_options);
+  // The last value of a property counts.
+  return fmt::format("{}{}{}", fmt::join(reaper::list_java_option_parts(directory), ""),
+                     user_options.empty() ? "" : " ", user_options);
 }
 
 TemporaryDirectories::TemporaryDirectories(const std::filesystem::path& worker_directory, uint64_t incarnation)

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "runtime/background_waiter.h"
 #include "runtime/sandbox.h"
+#include "runtime/task_error.h"
 
 namespace handoff::worker {
 

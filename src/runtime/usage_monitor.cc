@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/sleep.h"
-#include "runtime/background_waiter.h"
+#include "runtime/background_processes.h"
 #include "runtime/thread_priority.h"
 #include "worker/context.h"
 
@@ -215,6 +215,8 @@ void UsageMonitor::run_memory_measurements(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     const std::vector<std::shared_ptr<Measurement>> measurements = measurements_;
     lock.unlock();
+    // The status of an orphan counts if it is still a zombie at its command's exit.
+    if (!is_tick && !measurements.empty()) launcher_.collect_orphans();
     for (const std::shared_ptr<Measurement>& measurement : measurements) {
       if (is_tick) report_background_processes(*measurement);
       if (now_us < measurement->memory_due_us) continue;

@@ -35,12 +35,11 @@ def test_task_that_changes_its_input_affects_no_other(cluster, workload, gate, c
 
 
 @pytest.mark.parametrize("prefix", ["", "setsid"])
-@pytest.mark.parametrize("uses_put", [False, True])
-def test_leftover_writer_cannot_change_an_output(cluster, workload, tmp_path, prefix, uses_put):
+def test_leftover_writer_cannot_change_an_output(cluster, workload, tmp_path, prefix):
     cluster.add_worker("first")
     cluster.add_worker("second", shape=1)
     writer = "for i in $(seq 500); do echo $i; sleep 0.01; done"
-    command = f"{prefix} sh -c '{writer}' >> out/x & sleep 0.3; {'handoff put x out/x' if uses_put else ''}"
+    command = f"{prefix} sh -c '{writer}' >> out/x & sleep 0.3"
     outputs = workload.add_task("producer", command=command, rerun="never", **pin_task(0))
     for shape in range(2):
         command = f"for i in 1 2; do cksum < in/producer/x >> {tmp_path}/checksums; sleep 0.5; done"

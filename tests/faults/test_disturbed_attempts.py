@@ -87,7 +87,7 @@ def test_root_worker_keeps_a_success_in_the_reserved_blocks(cluster, mounts, tmp
     assert cluster.get_status(job_id)["attempt_count"] == 1
 
 
-def test_report_of_another_full_device_is_repeated_a_bounded_number_of_times(cluster, mounts):
+def test_report_of_another_full_device_is_an_ordinary_failure(cluster, mounts):
     cluster.kill_scheduler()
     cluster.start_scheduler("--lease", "2s")
     mounts.mount_disk(cluster.directory / "small", 500 << 20)
@@ -96,9 +96,9 @@ def test_report_of_another_full_device_is_repeated_a_bounded_number_of_times(clu
     producer = {"name": "index", "command": "mkdir out/d; head -c 20M /dev/urandom > out/d/table", "outputs": ["d"]}
     command = "sleep 0.3; cat in/index/d/table > /dev/full"
     job_id = cluster.submit([producer, make_task(command, inputs=["index/d"], disk="1MB")])
-    wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 11)
-    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 11
-    assert cluster.get_json("logs", job_id, "t")["last_report"]["exit"]["outcome"] == "disk_full"
+    wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 1)
+    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 1
+    assert cluster.get_json("logs", job_id, "t")["last_report"]["exit"]["outcome"] == "failed"
 
 
 def get_supervisor_id(worker):

@@ -16,6 +16,7 @@ from harness import make_wait_command, read_tree, wait_until
 CONTAINER = "bwrap --die-with-parent --unshare-pid --dev-bind / / --proc /proc"
 SURVIVING_CONTAINER = CONTAINER.replace(" --die-with-parent", "")  # Its processes outlive the wrapper.
 SUFFIXES = ("", "-overlay", "-container")
+STARTED = "until [ -e started ]; do sleep 0.02; done"
 MAPPING_WRITER = (
     "import ctypes, os, time; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; "
     "file = os.open('out/x', os.O_RDWR); libc.mmap(None, 1, 3, 1, file, 0); os.close(file); time.sleep(600)"
@@ -54,22 +55,6 @@ def test_process_substitution_finishes_its_output(start_cluster, results):
     cluster.run("run", cluster.write_job(tasks), "--results", results)
     expected_lines = sorted(map(str, range(1, 500001)), reverse=True)
     assert gzip.decompress((results / "t" / "x").read_bytes()).decode().split() == expected_lines
-
-
-def test_exit_code_of_input_substitution_counts_only_if_it_writes_an_output(start_cluster, results):
-    commands = {
-        "xargs": "seq 1000000 > f; head -1 <(echo f | xargs cat) > out/x",
-        "delayed": "head -1 <(echo 1 | { cat; sleep 2; exit 3; }) > out/x",
-        "beside-writer": "exec > out/x; (sleep 3; true) & head -1 <(echo 1; sleep 2; exit 3)",
-        "stderr": "{ head -1 <(echo 1; sleep 2; exit 3); } > out/x 2>&1",
-        "loop": "while read -r word; do head -1 <(echo $word; sleep 2; exit 3); done <<< 1 > out/x",
-        "writer": "head -1 <(exec 3> out/x; echo 1; sleep 4; exit 3)",
-    }
-    cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
-    cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
-    assert read_tree(results) == {
-        f"{name}{suffix}/x": "1\n" for name in commands.keys() - {"writer"} for suffix in ("", "-overlay")
-    }
 
 
 def test_late_writers_finish(start_cluster, results):
@@ -144,7 +129,7 @@ def test_background_idioms_behave_as_in_plain_bash(start_cluster, tmp_path, resu
         "loop": "for part in 1 2; do FAIL > $part & done; wait; cat 1 2 > out/x",
         "filtered": "FAIL | grep a > out/x & wait",
         "several": 'FAIL > out/x & ids=($!); true & ids+=($!); wait "${ids[@]}"',
-        "fifo": "mkfifo f; FAIL > f & cat f > out/x",
+        "fifo": "mkfifo f; FAIL > f & cat f > out/x; wait",
         "cleanup": "trap 'kill $(jobs -p) || true' EXIT; FAIL > out/x & wait",
         "named": "FAIL > diff & wait; mv diff out/x",
         "own-trap": "write() { trap 'rm -f y' EXIT; FAIL; }; write > out/x & wait",
@@ -316,8 +301,8 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
         "directory": r"\(sleep 603\).* running\. If",
         "endless": r"\((sh -c while|sleep|date).*\).* running\. If",
         "mapped": r"import ctypes.* running\. If",
-        "crashed": r"^out/x may be incomplete: .* killed by signal 9",
-        "failed": r"^out/x may be incomplete: .* exited with code 1",
+        "crashed": r"^an output may be incomplete: .* killed by signal 9",
+        "failed": r"^an output may be incomplete: .* exited with code 1",
     }
     cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
     job = write_job_with_overlays(cluster, commands, background_timeout="10s")
@@ -335,35 +320,6 @@ def test_writer_that_crashes_right_after_the_command_fails_the_attempt(start_clu
     cluster = start_cluster(worker_count=1, cpus=1)
     process = cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
     assert "killed by signal 11" in process.stderr
-
-
-def test_put_waits_for_the_writers_of_its_file(start_cluster, results):
-    writer = "(echo a; touch started; sleep 1; echo b)"
-    commands = {
-        "file": f"{writer} > f & WAIT; handoff put x f",
-        "directory": f"mkdir -p d/e; {writer} > d/e/f & WAIT; handoff put x d",
-        "session": f"setsid --fork sh -c '{writer} > f'; WAIT; handoff put x f",
-        "unopened": "echo a > f; (sleep 1; echo b >> f) & handoff put x f",
-        "variable": 'f=$RANDOM.txt; echo a > $f; (sleep 1; echo b >> "$f") & handoff put x "$f"',
-        "missing": "echo a b | tee >(sleep 1; sort -o f) > /dev/null; handoff put x f",
-        "pipeline": "{ echo a b > f; echo f; WAIT; } | { read -r name; handoff put x $name; touch started; }",
-        "reader": "echo a b > f; tail -f f & handoff put x f; kill $!",
-        "daemon": "echo a b > f; (while :; do sleep 0.2; done) & handoff put x f; kill $!",
-        "fifo": f"mkfifo f; {writer} > f & handoff put x f",
-        "caller": "exec 3> f; echo a b >&3; sleep 600 & handoff put x f | cat; kill $!",
-    }
-    commands = {name: text.replace("WAIT", make_wait_command(Path("started"))) for name, text in commands.items()}
-    cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
-    stuck_command = f"(touch started; exec sleep 601) > f & {make_wait_command(Path('started'))}; handoff put x f"
-    stuck_tasks = make_tasks({"stuck": stuck_command}, background_timeout="3s")
-    stuck_tasks += make_tasks({"stuck-overlay": stuck_command}, inputs=["source/x"], background_timeout="3s")
-    job = write_job_with_overlays(cluster, commands, *stuck_tasks)
-    cluster.run("run", job, "--results", results, exit_code=1)
-    assert {path.partition("/")[0]: text.split() for path, text in read_tree(results).items()} == {
-        name + suffix: ["a", "b"] for name in commands for suffix in ("", "-overlay")
-    }
-    for task in ("stuck", "stuck-overlay"):
-        assert "(sleep 601) still has it open for writing" in str(cluster.get_json("logs", 1, task)), task
 
 
 def test_container_outlives_the_writers_of_its_command(start_cluster, results):

@@ -4,9 +4,8 @@ import sys
 
 import pytest
 from harness import read_tree
-from test_background_processes import CONTAINER, get_exit, make_tasks
+from test_background_processes import CONTAINER, STARTED, get_exit, make_tasks
 from test_exit_codes import AFTER_EXIT
-from test_harmless_exit_codes import STARTED
 
 CAPTURING_WRAPPER = [
     sys.executable,
@@ -71,22 +70,8 @@ def test_processes_of_the_wrapper_are_neither_awaited_nor_killed(start_cluster, 
     command = f"touch started; echo a; ({AFTER_EXIT}; echo b) &"
     tasks = make_tasks({"wait": command}, wrapper=wrapper)
     tasks += make_tasks({"kill": f"echo a; {MONITOR}"}, wrapper=wrapper, background="kill")
-    tasks += make_tasks({"no-outputs": f"({AFTER_EXIT}; exit 3) &"}, wrapper=CAPTURING_WRAPPER, outputs=[], results=[])
     run_tasks(start_cluster, results, tasks, exit_code=0)
     assert read_tree(results) == {"wait/x": "a\nb\nend\n", "kill/x": "a\nend\n"}
-
-
-def test_other_wrapper_executes_the_command_without_a_parent_shell(start_cluster, results):
-    command = "read -ra fields < /proc/$$/stat; [[ ${fields[5]} == $$ ]]; echo leader > out/x"
-    tasks = make_tasks({"plain": command}, wrapper=["nice"])
-    tasks += make_tasks({"logs": command}, wrapper=["nice"], keep_logs=True)
-    run_tasks(start_cluster, results, tasks, exit_code=0)
-    assert read_tree(results) == {
-        "plain/x": "leader\n",
-        "logs/x": "leader\n",
-        "logs/stdout.log": "",
-        "logs/stderr.log": "",
-    }
 
 
 @pytest.mark.parametrize("wrapper", [CAPTURING_WRAPPER, EXIT_PIPE_WRAPPER], ids=["capturing", "exit-pipe"])
@@ -100,3 +85,17 @@ def test_wrapper_gets_the_resource_usage_of_the_command(start_cluster, results, 
     tasks = make_tasks({"measured": command}, wrapper=[sys.executable, "-c", measuring_program, *wrapper])
     run_tasks(start_cluster, results, tasks, exit_code=0)
     assert int(read_tree(results)["measured/x"]) >= size_kib
+
+
+@pytest.mark.parametrize("background", ["wait", "kill"])
+def test_wrapper_gets_the_resource_usage_of_a_command_that_leaves_a_process(start_cluster, results, background):
+    measuring_program = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, file=open('out/x', 'w'))"
+    )
+    size_kib = 200_000
+    helper = AFTER_EXIT if background == "wait" else "sleep 600"
+    command = f"{sys.executable} -c 'bytearray([1]) * {size_kib * 1024}'; ({helper}) &"
+    wrapper = [sys.executable, "-c", measuring_program, *EXIT_PIPE_WRAPPER]
+    run_tasks(start_cluster, results, make_tasks({"t": command}, wrapper=wrapper, background=background), exit_code=0)
+    assert int(read_tree(results)["t/x"]) >= size_kib

@@ -4,71 +4,26 @@ import pytest
 from harness import read_tree
 from test_background_processes import CONTAINER, SURVIVING_CONTAINER, get_exit, make_tasks
 from test_exit_codes import AFTER_EXIT
-from test_harmless_exit_codes import HELPER, LATE_READER, STARTED, WAITED_HELPER
-
-HOST_PROC_CONTAINER = CONTAINER.replace(" --proc /proc", "")
-# Unlike AFTER_EXIT, it opens no pipe, which could become the closed stdout.
-AFTER_CONTAINER_EXIT = "until [ -s .handoff/background ]; do sleep 0.1; done"
-FAILING_FILTER = "sh -c 'touch started; cat; sleep 3; exit 1'"
-
-
-@pytest.mark.parametrize(
-    "wrapper", [CONTAINER, SURVIVING_CONTAINER, HOST_PROC_CONTAINER], ids=["killing", "surviving", "host-proc"]
-)
-def test_failed_writer_fails_the_attempt(start_cluster, results, wrapper):
-    commands = {
-        "crashed": f"(echo a; {AFTER_EXIT}; kill -SEGV $BASHPID) > out/x &",
-        "killed": f"(echo a; {AFTER_EXIT}; sleep 3; kill -KILL $BASHPID) > out/x &",
-        "closed-output": f"echo a > out/x; ({AFTER_EXIT}; false; echo b >> out/x) &",
-        "substituted": f"echo a > >(cat > out/x; {AFTER_EXIT}; exit 3)",
-        "killed-writer": f"{HELPER} > out/x & {STARTED}; kill $!",
-        "beside-kill": f"echo a > out/x; sleep 600 & id=$!; ({AFTER_EXIT}; exit 3) & kill $id",
-        "beside-grep": f"echo a | grep a > >(cat; {AFTER_EXIT}; echo a > out/x; exit 1)",
-        "unread-pipe": f"head -1 <(echo 1; {AFTER_EXIT}; echo a > out/x; exit 3)",
-        "late-reader": f"echo a > out/x; {LATE_READER}",
-        "other-filter": f"echo a | grep a > out/x; exec 3> >({FAILING_FILTER}); {STARTED}; ({AFTER_EXIT}) &",
-        "closed-stdout": f"echo a > out/x; (touch started; {AFTER_CONTAINER_EXIT}; exit 3) >&- & {STARTED}",
-    }
-    cluster = start_cluster(worker_count=1, cpus=len(commands))
-    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results, exit_code=1)
-    assert read_tree(results) == {}
-    for name in commands:
-        assert "may be incomplete" in get_exit(cluster, name)["message"], name
-
-
-@pytest.mark.parametrize("wrapper", [CONTAINER, HOST_PROC_CONTAINER], ids=["own-proc", "host-proc"])
-def test_harmless_errors_fail_no_task(start_cluster, results, wrapper):
-    commands = {
-        "killed-helper": f"{WAITED_HELPER} & {STARTED}; kill $!; wait $! || true",
-        "killed": f"(touch started; exec sleep 600) & {STARTED}; kill $!",
-        "producer": f"head -1 <(echo 1; {AFTER_EXIT}; exit 3)",
-        "grep": f"exec 2> >(: > started; grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
-        "grep-pipeline": f"exec 2> >(: > started; tee log | grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
-    }
-    commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
-    cluster = start_cluster(worker_count=1, cpus=len(commands))
-    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results)
-    assert read_tree(results) == {f"{name}/x": "a\n" for name in commands}
 
 
 @pytest.mark.parametrize(
     "wrapper",
-    [CONTAINER.replace("--proc", "--tmpfs"), f'{CONTAINER} --ro-bind "$PWD/.handoff/orphans" "$PWD/.handoff/orphans"'],
-    ids=["without-proc", "read-only-records"],
+    [
+        SURVIVING_CONTAINER,
+        CONTAINER.replace("--proc", "--tmpfs"),
+        f'{CONTAINER} --ro-bind "$PWD/.handoff" "$PWD/.handoff"',
+    ],
+    ids=["surviving", "without-proc", "read-only"],
 )
 def test_restricted_container_hides_no_failed_writer(start_cluster, results, wrapper):
-    commands = {
-        "good": f"(echo a; {AFTER_EXIT}) > out/x &",
-        "producer": f"echo a > out/x; mkfifo lines; (exec > lines; {AFTER_EXIT}; kill -PIPE $BASHPID) & : < lines",
-        "bad": f"(echo a; {AFTER_EXIT}; exit 3) > out/x &",
-    }
-    if "--tmpfs" in wrapper:
-        del commands["producer"]  # Without /proc, its signal counts if a loaded machine delays it by 2 s.
+    writers = {"good": "true", "bad": "sleep 0.2; exit 3", "killed": "sleep 2; kill -KILL $BASHPID"}
+    # The FIFO reaches EOF at the command's exit. AFTER_EXIT would need a writable .handoff.
+    commands = {name: f"mkfifo f; (cat; echo a; {text}) < f > out/x & exec 3> f" for name, text in writers.items()}
     cluster = start_cluster(worker_count=1, cpus=len(commands))
     cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results, exit_code=1)
-    assert read_tree(results) == {f"{name}/x": "a\n" for name in commands.keys() - {"bad"}}
-    attempt_exit = get_exit(cluster, "bad")
-    assert "may be incomplete" in attempt_exit["message"] + attempt_exit["stderr_tail"]
+    assert read_tree(results) == {"good/x": "a\n"}
+    assert "exited with code 3" in get_exit(cluster, "bad")["message"]
+    assert "killed by signal 9" in get_exit(cluster, "killed")["message"]
 
 
 def test_wrapper_may_ignore_sigchld(start_cluster, results):

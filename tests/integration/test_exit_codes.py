@@ -32,8 +32,6 @@ def test_process_that_the_command_has_ended_does_not_fail_it(start_cluster, resu
     started = "until [ -e started ]; do sleep 0.02; done"
     commands = {
         "killed": f"(touch started; exec sleep 600) >> out/x & {started}; kill $!",
-        "slow-handler": "(trap 'sleep 2; exit 143' TERM; touch started; while :; do sleep 0.1; done) & "
-        f"{started}; kill $!",
         "guarded-grep": "exec 2> >(grep ERROR >&2 || true); sleep 1 &",
     }
     commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
@@ -43,7 +41,7 @@ def test_process_that_the_command_has_ended_does_not_fail_it(start_cluster, resu
 
 
 @pytest.mark.parametrize(
-    ("command", "expected_exit_code"), [("sleep 2; exit 3", 3), ("kill $PPID; exit 3", 1)], ids=["TMOUT", "signal"]
+    ("command", "expected_exit_code"), [("sleep 2; exit 3", 3), ("kill $PPID; exit 3", 3)], ids=["TMOUT", "signal"]
 )
 def test_container_does_not_hide_a_failure(start_cluster, results, command, expected_exit_code):
     cluster = start_cluster(worker_count=1)

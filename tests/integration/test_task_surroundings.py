@@ -6,7 +6,6 @@ from pathlib import Path
 from harness import read_tree, wait_until
 from test_background_processes import CONTAINER, get_exit, make_tasks
 from test_exit_codes import AFTER_EXIT
-from test_harmless_exit_codes import STARTED
 
 
 def run_tasks(cluster, results, tasks):
@@ -21,15 +20,6 @@ def test_container_without_proc_waits_for_a_writer_that_has_closed_its_descripto
     program = "import subprocess; subprocess.Popen('sleep 2; echo b >> out/x', shell=True)"
     commands = {"t": f'echo a > out/x; {sys.executable} -c "{program}"'}
     wrapper = CONTAINER.replace("--proc", "--tmpfs")
-    run_tasks(start_cluster(worker_count=1), results, make_tasks(commands, wrapper=wrapper))
-
-
-def test_put_waits_for_a_writer_in_a_container_with_the_proc_of_the_machine(start_cluster, tmp_path, results):
-    (tmp_path / "write.py").write_text("import time\nopen('started', 'w')\ntime.sleep(2)\nprint('a b')\n")
-    # LeakSanitizer aborts in a process that /proc lists under another id.
-    put = 'ASAN_OPTIONS="${ASAN_OPTIONS:-}:detect_leaks=0" handoff put x table'
-    commands = {"t": f"{sys.executable} {tmp_path}/write.py > table & {STARTED}; {put}"}
-    wrapper = CONTAINER.replace(" --proc /proc", "")
     run_tasks(start_cluster(worker_count=1), results, make_tasks(commands, wrapper=wrapper))
 
 

@@ -96,7 +96,7 @@ def test_wrapper_that_ends_with_a_comment_fails_its_task(start_cluster, results)
 
 def test_wrapper_that_skips_the_command_fails_a_task_without_outputs(start_cluster, results):
     cluster = start_cluster(worker_count=1)
-    skipped_task = {"name": "skipped", "command": "true", "wrapper": "bash -lc", "retries": 0}
+    skipped_task = {"name": "skipped", "command": "true", "wrapper": "bash -lc true", "retries": 0}
     cluster.run("run", cluster.write_job([skipped_task]), "--results", results, exit_code=1)
     assert "without running the command" in cluster.get_json("logs", 1, "skipped")["last_report"]["exit"]["message"]
     tasks = [

@@ -1,0 +1,73 @@
+"""`handoff put` copies at once, and the attempt fails if its source is written to afterwards."""
+
+import sys
+
+from harness import read_tree
+from test_background_processes import CONTAINER, STARTED, SUFFIXES, get_exit, make_tasks, write_job_with_overlays
+
+AFTER_PUT = "touch started; until [ -e stored ]; do sleep 0.02; done"
+# LeakSanitizer aborts in a process that /proc lists under another id.
+HOST_PROC_CONTAINER = CONTAINER.replace(" --proc /proc", "") + ' env ASAN_OPTIONS="${ASAN_OPTIONS:-}:detect_leaks=0"'
+
+
+def run_in_each_sandbox(start_cluster, results, /, commands, exit_code, **keys):
+    cluster = start_cluster(worker_count=1, cpus=8)
+    container_commands = {f"{name}-container": command for name, command in commands.items()}
+    container_tasks = make_tasks(container_commands, wrapper=HOST_PROC_CONTAINER, **keys)
+    job = write_job_with_overlays(cluster, commands, *container_tasks, **keys)
+    cluster.run("run", job, "--results", results, exit_code=exit_code)
+    return cluster, [name + suffix for name in commands for suffix in SUFFIXES]
+
+
+def test_write_after_the_put_fails_the_attempt(start_cluster, tmp_path, results):
+    (tmp_path / "append.py").write_text(
+        f"import os\nos.system('{AFTER_PUT}')\nwith open('f', 'a') as file:\n    file.write('b')\n"
+    )
+    writer = f"(echo a; {AFTER_PUT}; echo b)"
+    commands = {
+        "open": f"{writer} > f & {STARTED}; handoff put x f",
+        "directory": f"mkdir -p f/d; {writer} > f/d/g & {STARTED}; handoff put x f",
+        "new-entry": "mkdir f; handoff put x f; sleep 0.02; touch f/g",
+        "session": f"setsid --fork sh -c '{writer} > f'; {STARTED}; handoff put x f",
+        "unopened": f"echo a > f; ({AFTER_PUT}; echo b >> f) & handoff put x f",
+        "program": f"echo a > f; {sys.executable} {tmp_path}/append.py & handoff put x f",
+        "inherited": f"exec 3> f; {writer} >&3 & {STARTED}; handoff put x f",
+        "link": "echo a > f; ln -s f g; handoff put x g; rm g; echo b >> f",
+        "same-size": "echo a > f; handoff put x f; sleep 0.02; echo b > f",
+    }
+    commands = {name: f"{command}; touch stored" for name, command in commands.items()}
+    cluster, names = run_in_each_sandbox(start_cluster, results, commands, exit_code=1)
+    assert read_tree(results) == {}
+    for name in names:
+        assert "/work/f has changed since the start of its `handoff put`" in get_exit(cluster, name)["message"], name
+
+
+def test_put_waits_for_no_process_and_its_source_may_be_deleted(start_cluster, results):
+    commands = {
+        "deleted": "echo a > f; handoff put x f; rm f",
+        "name-reused": "echo a > f; sleep 0.02; handoff put x f; rm f; echo other > f",
+        "renamed": "echo a > f; handoff put x f; mv f g",
+        "linked": "echo a > f; handoff put x f; ln f g; chmod 600 f",
+        "second-put": "echo a > f; echo b > g; handoff put x f; ! handoff put x g; echo c >> g",
+        "failed-put": "! handoff put x f; echo a > f; handoff put x f",
+        "pipeline": f"{{ echo a > f; echo f; {STARTED}; }} | {{ read -r name; handoff put x $name; touch started; }}",
+        "reader": "echo a > f; tail -f f & handoff put x f; kill $!",
+        "fifo": "mkfifo f; (sleep 0.1; echo a) > f & handoff put x f",
+        "substitution": "handoff put x <(sleep 0.1; echo a)",
+        "silent-helper": "exec > f; sleep 600 & echo a; handoff put x f | cat; kill $!",
+    }
+    _, names = run_in_each_sandbox(start_cluster, results, commands, exit_code=0, background_timeout="5s")
+    assert read_tree(results) == {f"{name}/x": "a\n" for name in names}
+
+
+def test_put_of_a_file_that_does_not_exist_yet_fails(start_cluster, results):
+    commands = {"t": f"({AFTER_PUT}; echo a > f) & handoff put x f; touch stored"}
+    cluster, names = run_in_each_sandbox(start_cluster, results, commands, exit_code=1)
+    for name in names:
+        assert "No such file" in get_exit(cluster, name)["stderr_tail"], name
+
+
+def test_concurrent_puts_may_share_a_source(start_cluster, results):
+    commands = {"t": "exec > table; echo a; handoff put x table & handoff put y ./table; wait $!"}
+    _, names = run_in_each_sandbox(start_cluster, results, commands, 0, outputs=["x", "y"], results=["x", "y"])
+    assert read_tree(results) == {f"{name}/{output}": "a\n" for name in names for output in "xy"}
