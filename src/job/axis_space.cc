@@ -306,6 +306,19 @@ AxisList AxisSpace::select_related(const AxisList& axes, const AxisList& others)
   return related;
 }
 
+bool AxisSpace::is_value_declared(AxisId axis, std::string_view value) const {
+  const std::string column = normalize_axis_name(get_name(axis));
+  return std::ranges::any_of(tables_, [&](const auto& entry) {
+    const DeclaredValues& values = entry.first.declared_values;
+    return values.contains(column) && values.at(column).contains(std::string(value));
+  });
+}
+
+bool AxisSpace::is_sheet_column(AxisId axis) const {
+  return std::ranges::any_of(
+      tables_, [&](const auto& entry) { return entry.first.is_sheet && contains_axis(entry.second.axes, axis); });
+}
+
 std::string AxisSpace::locate_value(AxisId axis, StringId value) const {
   for (const auto& [table, relation] : tables_) {
     if (!contains_axis(relation.axes, axis)) continue;

@@ -15,6 +15,7 @@
 
 #include "job/graph_data.h"
 #include "job/job_error.h"
+#include "job/summary_rows.h"
 
 namespace handoff {
 
@@ -72,6 +73,7 @@ struct AxisTable {
   std::vector<std::string> column_names;
   std::vector<StringId> cells;
   std::vector<uint32_t> row_lines;  // The last one also stands for any further rows.
+  DeclaredValues declared_values;
   bool is_sheet = false;
   bool is_partial = false;  // Whether it may lack keys of the sheets that it is joined with.
 };
@@ -98,6 +100,10 @@ class AxisSpace {
   AxisList select_related(const AxisList& axes, const AxisList& others) const;
   // Whether some row has `value` for `axis`.
   bool has_value(AxisId axis, StringId value) const { return !get_relation(axis).select_rows({{axis, value}}).empty(); }
+  // Whether the key `values` of a table lists `value` for `axis`.
+  bool is_value_declared(AxisId axis, std::string_view value) const;
+  // Whether `axis` is a column of a sheet, and not an entry of [axes].
+  bool is_sheet_column(AxisId axis) const;
   // Returns FILE:LINE of the first row that has `value` for `axis`.
   std::string locate_value(AxisId axis, StringId value) const;
 

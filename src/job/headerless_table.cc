@@ -7,6 +7,7 @@
 #include "job/job_error.h"
 #include "job/names.h"
 #include "job/sheet_rows.h"
+#include "job/summary_rows.h"
 
 namespace handoff {
 namespace {
@@ -136,13 +137,14 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
                 "add \"\" to \"columns\" for each cell to ignore",
                 row.cells.size(), column_names.size(), separator);
     }
+    check_ignored_label(row, positions, path);
     row = select_cells(row, positions);
   }
   const std::vector<std::string> names = normalize_cells(sheet.header);
   if (!is_first_row_data) check_first_row_is_data(sheet.rows, names, has_first_row_number, path);
   remove_headers(names, is_first_row_data, path, &sheet.rows);
   if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has no rows below its header");
-  check_data_rows(sheet.rows, path);
+  check_row_count(sheet.rows, path);
   return sheet;
 }
 

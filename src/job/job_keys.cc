@@ -314,12 +314,23 @@ void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
   }
 }
 
+// A single value is a list of one.
+void parse_declared_values(const Value& value, std::string_view key, TableKeys* keys) {
+  for (const auto& [column, list] : parse_members(value, key)) {
+    std::set<std::string>& values = keys->values[normalize_axis_name(column)];
+    for (const Value& element : list->IsArray() ? std::span(list->Begin(), list->End()) : std::span(list, 1)) {
+      values.emplace(element.IsInt64() ? std::to_string(element.GetInt64()) : parse_string(element, {key, 0}));
+    }
+  }
+}
+
 const KeyParser<TableKeys> kTableParsers[] = {
     {"path", HANDOFF_KEY_PARSER(keys->path = parse_string(value, {key}))},
     {"columns", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->columns))},
     {"header", HANDOFF_KEY_PARSER(keys->has_header = parse_boolean(value, key))},
     {"section", HANDOFF_KEY_PARSER(keys->section = parse_string(value, {key}))},
     {"partial", HANDOFF_KEY_PARSER(keys->is_partial = parse_boolean(value, key))},
+    {"values", parse_declared_values},
 };
 
 TableKeys parse_table(const Value& value) {

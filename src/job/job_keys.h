@@ -11,6 +11,7 @@
 
 #include "job/graph_data.h"
 #include "job/job_error.h"
+#include "job/summary_rows.h"
 
 namespace handoff {
 
@@ -50,6 +51,7 @@ struct TableKeys {
   std::optional<bool> has_header;         // If set, it equals columns.empty().
   std::optional<std::string_view> section;
   bool is_partial = false;
+  DeclaredValues values;
 };
 
 struct JobKeys {

@@ -11,6 +11,7 @@
 #include "job/job_error.h"
 #include "job/names.h"
 #include "job/sheet_rows.h"
+#include "job/summary_rows.h"
 
 namespace handoff {
 namespace {
@@ -84,11 +85,13 @@ class SheetReader {
                            width_ = header_.cells.size();
                            for (const SheetRow& row : rows_below_) {
                              line = row.line;
-                             if (check_data_row(row)) sheet.rows.push_back(select_cells(row, positions_));
+                             if (!check_data_row(row)) continue;
+                             check_ignored_label(row, positions_, path_);
+                             sheet.rows.push_back(select_cells(row, positions_));
                            }
                            line = header_.line;
                            if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
-                           check_data_rows(sheet.rows, path_);
+                           check_row_count(sheet.rows, path_);
                            return sheet;
                          });
   }

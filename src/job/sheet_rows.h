@@ -32,7 +32,7 @@ std::string normalize_header_cell(std::string_view cell);
 // Leaves out the unnamed cells at the end.
 std::vector<std::string> normalize_cells(const SheetRow& row);
 
-// Rejects too many rows, and a row that may be a summary. Throws JobError.
-void check_data_rows(std::span<const SheetRow> rows, const std::string& path);
+// Rejects too many rows. Throws JobError.
+void check_row_count(std::span<const SheetRow> rows, const std::string& path);
 
 }  // namespace handoff

@@ -1,8 +1,5 @@
 #include "job/task_array.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -215,70 +212,32 @@ class ArrayTemplates {
   TupleMap<uint32_t> templates_;  // By the values of `axes_`.
 };
 
-// Whether `word` and `value` are inflections of one word, as "fail", "failure" and "QC_failed" are. Any other part or
-// ending makes another value, as in "not_done", "adjacent_normal" and "testis".
-bool is_variant_of(const std::string& word, const std::string& value) {
-  constexpr size_t kMinStemBytes = 4;
-  constexpr std::string_view kEndings[] = {"", "d", "e", "ed", "ing", "ped", "s", "ure"};
-  std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(value), absl::ByAnyChar("_-. "));
-  std::erase(parts, "qc");
-  if (parts.size() != 1) return false;
-  // So do words that differ only in their last letter, as "SITED" and "SITEE" do.
-  if (word.size() == value.size() && value.starts_with(word.substr(0, word.size() - 1))) return false;
-  const std::string lower_word = absl::AsciiStrToLower(word);
-  const size_t stem_bytes = std::ranges::mismatch(lower_word, parts[0]).in1 - lower_word.begin();
-  const auto is_inflected = [&](std::string_view text) {
-    return std::ranges::count(kEndings, text.substr(stem_bytes)) > 0;
-  };
-  return stem_bytes >= kMinStemBytes && is_inflected(lower_word) && is_inflected(parts[0]);
-}
-
-// Whether `word` has a capital letter after a small one, as "siteA" has. It is then a member of a series.
-bool has_inner_capital(std::string_view word) {
-  return std::ranges::adjacent_find(word, [](char first, char second) {
-           return absl::ascii_islower(first) && absl::ascii_isupper(second);
-         }) != word.end();
-}
-
-// Suggests the value of `axis` of which `word` may be a misspelling or a variant, or returns "". Short codes and
-// numbered values, such as L1 and L2, are similar on purpose, and so are words that differ by a prefix, such as "male"
-// and "female".
-std::string suggest_similar_word(AxisId axis, std::string_view word, const AxisSpace& space, const GraphData& data) {
-  constexpr size_t kMinWordBytes = 4;
-  if (word.size() < kMinWordBytes || !std::ranges::all_of(word, absl::ascii_isalpha)) return "";
-  SpellingSuggester suggester(word);
-  std::string variant_suggestion;
+[[noreturn]] void reject_absent_value(AxisId axis, std::string_view value, const AxisSpace& space,
+                                      const GraphData& data) {
+  constexpr size_t kMaxListedCount = 10;
+  std::vector<std::string> values;
   Assignment assignment(space.get_axis_count());
   Selection(space, {}, {axis}).for_each_match(&assignment, [&] {
-    const std::string_view value = data.get_string(assignment[axis]);
-    if (value.empty() || has_inner_capital(value)) return;
-    if (absl::ascii_tolower(value[0]) == absl::ascii_tolower(word[0]) &&
-        std::ranges::all_of(value, absl::ascii_isalpha) &&
-        (std::ranges::all_of(value.substr(1), absl::ascii_islower) || value.size() != word.size()))
-      suggester.add_candidate(value);
-    if (!has_inner_capital(word) && is_variant_of(std::string(word), std::string(value)))
-      variant_suggestion = fmt::format("; did you mean {}?", quote_text(value));
+    if (values.size() > kMaxListedCount) return;
+    values.push_back(values.size() < kMaxListedCount ? quote_text(data.get_string(assignment[axis])) : "...");
   });
-  return suggester.format_suggestion(variant_suggestion);
+  const std::string& column = space.get_name(axis);
+  const std::string advice =
+      space.is_sheet_column(axis) ? ". If the sheet may lack this value, " + describe_declaration(column, value) : "";
+  reject_job("no table row has {}={}, which \"where\" compares as literal text; the rows have {}{}", column,
+             quote_text(value), fmt::format("{}", fmt::join(values, ", ")), advice);
 }
 
-RowCondition parse_condition(std::string_view text, const AxisSpace& space, GraphBuilder* builder,
-                             std::vector<JobError>* warnings) {
+RowCondition parse_condition(std::string_view text, const AxisSpace& space, GraphBuilder* builder) {
   const std::optional<Comparison> comparison = parse_comparison(text);
   if (!comparison) reject_job("condition {} must have the form COLUMN=VALUE or COLUMN!=VALUE", quote_text(text));
   const RowCondition condition{space.find_axis(comparison->column), builder->intern_string(comparison->value),
                                comparison->is_negated};
   check_value_spelling(condition.axis, comparison->value, space, builder->get_data());
-  if (condition.value == kEmptyString || space.has_value(condition.axis, condition.value)) return condition;
-  const std::string message = fmt::format("no table row has {}={}, which \"where\" compares as literal text",
-                                          space.get_name(condition.axis), quote_text(comparison->value));
-  // `status!=failed` may exclude no row of this sheet. A placeholder, quotes, a list or a pattern never excludes one.
-  const bool has_syntax = comparison->value.find_first_of("{\"',|*") != std::string_view::npos;
-  if (!condition.is_negated || has_syntax) reject_job("{}", message);
-  const std::string suggestion = suggest_similar_word(condition.axis, comparison->value, space, builder->get_data());
-  if (!suggestion.empty())
-    reject_job("{}{} If not, select the rows with COLUMN=VALUE, or delete the condition", message, suggestion);
-  warnings->push_back({message, "", {"where"}});
+  if (condition.value != kEmptyString && !space.has_value(condition.axis, condition.value) &&
+      !space.is_value_declared(condition.axis, comparison->value)) {
+    reject_absent_value(condition.axis, comparison->value, space, builder->get_data());
+  }
   return condition;
 }
 
@@ -311,8 +270,8 @@ ExpandedArray expand_task_array(std::string_view name, TaskKeys* keys, const Axi
     array.axes.push_back(axis);
   }
   for (const std::string_view text : keys->conditions) {
-    array.filter.push_back(attribute_errors({"where", array.filter.size()},
-                                            [&] { return parse_condition(text, space, builder, &keys->warnings); }));
+    array.filter.push_back(
+        attribute_errors({"where", array.filter.size()}, [&] { return parse_condition(text, space, builder); }));
   }
   warn_of_literal_placeholders(space, keys);
   ArrayVariables variables(array, *keys, space);

@@ -184,8 +184,12 @@ class TomlCompiler {
     for (size_t element = 0; element < sheets.size(); ++element) {
       attribute_errors({"tables", element}, [&] {
         const SampleSheet sheet = std::move(sheets[element]);
-        AxisTable table{
-            .path = get_table_path(element), .is_sheet = true, .is_partial = job_keys_.tables[element].is_partial};
+        const TableKeys& keys = job_keys_.tables[element];
+        AxisTable table{.path = get_table_path(element),
+                        .declared_values = keys.values,
+                        .is_sheet = true,
+                        .is_partial = keys.is_partial};
+        check_summary_rows(sheet, keys.values, table.path);
         table.column_names = sheet.header.cells;
         for (const SheetRow& row : sheet.rows) {
           table.row_lines.push_back(row.line);

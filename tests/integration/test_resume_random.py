@@ -105,7 +105,7 @@ def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed, us
 
 
 SHEET_JOB = """
-tables = ["samples.csv"]
+tables = [{ path = "samples.csv", values = { note = ["skip"] } }]
 files = {script = "script.sh"}
 env = {LEVEL = "@level"}
 

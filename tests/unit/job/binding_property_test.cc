@@ -174,15 +174,18 @@ struct Model {
     for (const char axis : consumer_axes) axes.push_back(fmt::format("'{}'", axis));
     for (const auto& [column, value, is_negated] : conditions)
       where.push_back(fmt::format("'{}{}={}'", column, is_negated ? "!" : "", value));
+    Strings declared_values;
+    for (const char column : std::string_view("abcde"))
+      declared_values.push_back(fmt::format("{} = [1, 2, 3, 4]", column));
     for (const ModelBinding& binding : bindings) {
       brackets.push_back(
           fmt::format(fmt::runtime(binding.is_placeholder() ? "{}={{{}}}" : "{}={}"), binding.column, binding.value));
     }
     return fmt::format(
-        "tables = 'sheet.csv'\ntasks.p = {{for = ['{}'], outputs = 'o', command = 'x'}}\n"
+        "tables = {{path = 'sheet.csv', values = {{{}}}}}\ntasks.p = {{for = ['{}'], outputs = 'o', command = 'x'}}\n"
         "tasks.q = {{for = [{}], where = [{}], {}inputs = 'p[{}]/o', outputs = '{{a}}', command = 'x'}}\n",
-        fmt::join(producer_axes, "', '"), fmt::join(axes, ","), fmt::join(where, ","), is_optional ? "optional_" : "",
-        fmt::join(brackets, ","));
+        fmt::join(declared_values, ","), fmt::join(producer_axes, "', '"), fmt::join(axes, ","), fmt::join(where, ","),
+        is_optional ? "optional_" : "", fmt::join(brackets, ","));
   }
 };
 

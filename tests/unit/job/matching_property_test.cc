@@ -82,7 +82,8 @@ struct JobModel {
                               : kind == InputKind::kAllOutputs ? "p/*"
                                                                : "p/" + output;
     return fmt::format(
-        "tables = 'sheet.csv'\naxes.e = [1, 2]\nfiles.f = '{{d}}'\ntasks.p = {{{}, outputs = '{}'}}\n"
+        "tables = {{path = 'sheet.csv', values = {{a = [1, 2, 3], b = [1, 2, 3], c = [1, 2, 3]}}}}\n"
+        "axes.e = [1, 2]\nfiles.f = '{{d}}'\ntasks.p = {{{}, outputs = '{}'}}\n"
         "tasks.q = {{{}, outputs = '{{a}}', {}inputs = '{}'}}\n",
         producer.format_keys(), output, consumer.format_keys(), is_optional ? "optional_" : "", input);
   }

@@ -1,14 +1,16 @@
 #include "job/sample_sheet.h"
 
 #include "job/job_error.h"
+#include "job/summary_rows.h"
 #include "job_test_support.h"
 
 namespace handoff {
 namespace {
 
-absl::StatusOr<std::vector<Strings>> read_cells(std::string_view text) {
+absl::StatusOr<std::vector<Strings>> read_cells(std::string_view text, const DeclaredValues& values = {}) {
   return convert_errors([&] {
     const SampleSheet sheet = parse_sample_sheet(extract_table_text(text, "s.csv", {}), "s.csv", {"sample"});
+    check_summary_rows(sheet, values, "s.csv");
     std::vector<Strings> rows(1);
     for (const std::string& name : sheet.header.cells) rows[0].push_back(normalize_axis_name(name));
     for (const SheetRow& row : sheet.rows) rows.push_back(row.cells);
@@ -62,7 +64,8 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"sample,lane\n#a,1\n", "s.csv:2: the row starts with \"#a\""},
       {"sample,lane,reads\na,1,5\nTotal:,,5\n", "s.csv:3: the row starts with \"Total:\""},
       {"sample,reads\na,5\nb,7\nTotal,12\n", "s.csv:4: the row starts with \"Total\""},
-      {"sample,reads\na,5\nb,7\nTotal,12\nMean,6\n", "s.csv:5: the row starts with \"Mean\""},
+      {"sample,reads\na,5\nb,7\nTotal,12\nMean,6\n", "s.csv:4: the row starts with \"Total\""},
+      {",sample,reads\n0,a,5\n1,b,7\nTotal,ab,12\n", "s.csv:4: the row starts with \"Total\" in a column without"},
       {"sample,reads\na,5\nb,7\nMean,6\nSD,1.4\n", "s.csv:4: the row starts with \"Mean\""},
       {"batch,sample,reads\n1,a,5\n,Subtotal,5\n2,b,7\n", "s.csv:3: the row starts with \"Subtotal\""},
       {"sample,lane,reads\na,1,5\nGrand Total,,5\n", "s.csv:3: the row starts with \"Grand Total\""},
@@ -80,51 +83,43 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
   }
 }
 
-TEST(SampleSheetTest, AcceptsSheetWhoseRowsAreAllStatistics) {
-  for (const char* rows : {"mean,1\nmedian,2\nmax,3", "max,1\nmean,2\nmedian,3", "min,1\nmean,2\nmax,3"})
-    EXPECT_EQ(get_value(read_cells(std::string("method,value\n") + rows)).size(), 4) << rows;
-  EXPECT_FALSE(read_cells("sample,reads\nN,5\nTotal,5").ok());
+TEST(SampleSheetTest, RefusesSummaryLabelInEveryRowUnlessItIsDeclared) {
+  for (const std::string label : {"Total", "TOTALS", "Subtotal", "Grand Total", "sum", "Average", "mean", "Median:"}) {
+    for (const char* cells : {"12,3", "99,0.2", "NA,NA", "3 Gb,30x", "#DIV/0!,#N/A", ",", "\"2,200\",100%", "b.fq,M"}) {
+      for (size_t index = 0; index <= 3; ++index) {
+        Strings rows = {"a,5,1", "b,7,2", "Skewness,0.2,0"};
+        rows.insert(rows.begin() + static_cast<ptrdiff_t>(index), label + "," + cells);
+        const std::string text = fmt::format("Sample,x,y\n{}", fmt::join(rows, "\n"));
+        SCOPED_TRACE(text);
+        const auto is_refusal =
+            testing::StartsWith(fmt::format("s.csv:{}: the row starts with \"{}\"", index + 2, label));
+        EXPECT_THAT(get_message(read_cells(text).status()), is_refusal);
+        EXPECT_THAT(get_message(read_cells(text, {{"x", {label}}, {"sample", {"total"}}}).status()), is_refusal);
+        EXPECT_EQ(get_value(read_cells(text, {{"sample", {label}}}))[index + 1][0], label);
+      }
+    }
+  }
 }
 
-TEST(SampleSheetTest, RefusesSummaryWhicheverRowsFollow) {
-  for (const char* rows :
-       {"a,5\nb,7\nTotal,99\nCV,0.2", "a,5\nb,7\nTotal,12\nSkewness,0", "a,5\nb,7\nTotal,12\nNote,by hand",
-        "a,1\nb,2.1\nMean,1.6\nQ1,1.2", "a,\"1,500\"\nb,700\nSum,\"2,200\"\nQ1,1", "a,40%\nb,60%\nTotal,100%\nQ1,1",
-        "a,5\nb,7\nSubtotal,12\nc,1\nSubtotal,1"}) {
-    EXPECT_THAT(get_message(read_cells(std::string("sample,reads\n") + rows).status()),
-                testing::StartsWith("s.csv:4: the row starts with"))
-        << rows;
-  }
-  for (const char* rows : {"polyA,5\nribo,7\ntotal,9\nsmall,4", "polyA,1\nribo,1\ntotal,1\nsmall,1",
-                           "a,0\nb,0\ntotal,0\nc,0", "polyA,1\npolyA,2\ntotal,3\ntotal,4"})
-    EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 5) << rows;
-}
-
-TEST(SampleSheetTest, RefusesSummaryWithUnitsAndMissingValues) {
-  for (const char* rows : {"a,M,1\nb,F,2\nTotal,NA,3", "a,1 Gb,1\nb,2 Gb,1\nTotal,3 Gb,n/a",
-                           "a,1,10x\nb,1,20x\nMean,1,15x", "a,M,1 Gb\nb,F,2 Gb\nTotal,NA,3 Gb\nQ1,NA,1 Gb"}) {
-    EXPECT_THAT(get_message(read_cells(std::string("sample,x,y\n") + rows).status()),
-                testing::StartsWith("s.csv:4: the row starts with"))
-        << rows;
-  }
-  for (const char* rows : {"a,1.fq\ntotal,2.fq", "a,L1\ntotal,L2", "a,1A\ntotal,2A", "a,F\ntotal,M"})
+TEST(SampleSheetTest, AcceptsOtherRowsThatResembleSummaries) {
+  for (const char* rows : {"a,total\nb,mean", "a,1\nN,2", "min,1\nmax,2", "total_RNA,1\nsummer,2"})
     EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;
 }
 
-TEST(SampleSheetTest, AcceptsMethodsThatAreNamedLikeSummaries) {
-  for (const char* rows : {"knn,5,1\nmice,NA,1\nmean,NA,1\nmedian,NA,1", "knn,5,a\nmice,1,a\nmean,NA,NA\nmedian,NA,NA",
-                           "zero,NA,1\nknn,5,1\nmice,NA,1\nmean,NA,1", "lstm,64,1\ngcn,64,1\nsum,128,1\ngat,32,1"})
-    EXPECT_EQ(get_value(read_cells(std::string("method,x,y\n") + rows)).size(), 5) << rows;
-  for (const char* rows :
-       {"a,M,1\nb,F,1\nTotal,NA,2\nQ1,NA,1", "a,M,1\nb,F,4\nMedian,NA,2", "a,1,1\nb,2,4\nTotal,NA,NA",
-        "a,1,1\nb,2,4\nTotal,7,9\nMean,NA,NA", "a,1,1\nb,2,4\nTotal,#DIV/0!,#N/A",
-        "a,1,30x\nb,1,20x\nc,1,45x\nMedian,1,30x", "a,M,30x\nb,F,30x\nMean,NA,30x"})
-    EXPECT_FALSE(read_cells(std::string("sample,x,y\n") + rows).ok()) << rows;
-}
-
-TEST(SampleSheetTest, AcceptsTotalAsValue) {
-  for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2", "a,1\nN,2"})
-    EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;
+TEST_F(JobTest, ValuesOfOneTableDeclareItsLabels) {
+  const auto make_job = [](std::string_view values) {
+    return fmt::format("tables = [{{path = 's.csv', values = {}}}]\ntasks.t = {{for = 'sample_id', command = 'x'}}",
+                       values);
+  };
+  write_text("s.csv", "Sample ID,reads\npolyA,5\nTotal,7\n");
+  for (const char* values : {"{sample_id = ['Total']}", "{'Sample ID' = 'Total', reads = [3]}"}) {
+    load_job("job.toml", make_job(values));
+    EXPECT_THAT(get_task_names(), testing::ElementsAre("t/polyA", "t/Total"));
+  }
+  expect_errors("job.toml", {{make_job("{}"), "s.csv:3", R"(values = { sample_id = ["Total"] })"},
+                             {make_job("{sampel_id = ['Total']}"), "job.toml:1", R"(did you mean "Sample ID"?)"},
+                             {make_job("['Total']"), "job.toml:1", R"("values" must map names to values)"},
+                             {make_job("{sample_id = [true]}"), "job.toml:1", "must be a string"}});
 }
 
 TEST_F(JobTest, ReadsOneSectionOfSheet) {

@@ -154,45 +154,30 @@ TEST_F(TaskInputsTest, ColumnDoesNotReplaceUserId) {
   EXPECT_THAT(get_environment("t/S1"), ElementsAre("sample=S1", "uid=7"));
 }
 
-TEST_F(TaskInputsTest, MisspelledExcludedValueIsRefused) {
-  write_text("s.csv", "sample,status,sex\nS1,passed,male\nS2,failed,male\n");
-  const auto make_task = [](std::string_view condition) {
-    return make_job(fmt::format("tasks.t = {{for = 'sample', where = '{}', command = 'x'}}", condition));
+TEST_F(TaskInputsTest, ValueOfConditionMustBeInARowOrDeclared) {
+  write_text("s.csv", "sample,status\nS1,passed\nS2,failed\n");
+  const auto make_task = [](std::string_view condition, std::string_view values = "") {
+    return fmt::format(
+        "tables = [{{path = 's.csv', values = {{{}}}}}]\naxes.k = 2\n"
+        "tasks.t = {{for = 'sample', where = '{}', command = 'x'}}",
+        values, condition);
   };
-  EXPECT_THAT(get_error("job.toml", make_task("status!=faild")), HasSubstr(R"(did you mean "failed"?)"));
-  for (const char* condition : {"status!=skipped", "sex!=female", "sample!=S3"}) {
-    load_job("job.toml", make_task(condition));
+  for (const std::string value : {"bad", "faild", "fail", "failure", "QC_failed", "7"}) {
+    const std::string declaration = fmt::format(R"(status = ["{}"])", value);
+    for (const std::string& values : {std::string(), "sample = '" + value + "'", std::string("status = 'other'")}) {
+      EXPECT_THAT(get_error("job.toml", make_task("status!=" + value, values)), HasSubstr(declaration));
+    }
+    load_job("job.toml", make_task("status!=" + value, declaration));
     EXPECT_THAT(get_task_names(), ElementsAre("t/S1", "t/S2"));
+    EXPECT_THAT(job_.warnings, testing::IsEmpty());
   }
-}
-
-TEST_F(TaskInputsTest, VariantOfExcludedValueIsRefused) {
-  const auto make_task = [&](std::string_view value, std::string_view excluded_value) {
-    write_text("s.csv", fmt::format("sample,status\nS1,ok\nS2,{}\n", value));
-    return make_job(fmt::format("tasks.t = {{for = 'sample', where = 'status!={}', command = 'x'}}", excluded_value));
-  };
-  using Values = std::pair<const char*, const char*>;
-  for (const auto& [value, excluded_value] : {Values{"failed", "fail"},
-                                              {"FAIL", "failed"},
-                                              {"failed", "failure"},
-                                              {"QC_failed", "fail"},
-                                              {"FAILED", "FAILD"},
-                                              {"Failed", "faild"}}) {
-    EXPECT_THAT(get_error("job.toml", make_task(value, excluded_value)),
-                HasSubstr(fmt::format(R"(did you mean "{}"?)", value)));
-  }
-  for (const auto& [value, excluded_value] : {Values{"siteA", "siteB"},
-                                              {"SITEA", "SITEB"},
-                                              {"untreated", "treated"},
-                                              {"not_done", "done"},
-                                              {"control", "contaminated"},
-                                              {"batch1", "batch"},
-                                              {"testis", "test"},
-                                              {"adjacent_normal", "normal"},
-                                              {"PASS", "FAIL"}}) {
-    load_job("job.toml", make_task(value, excluded_value));
-    EXPECT_THAT(get_task_names(), ElementsAre("t/S1", "t/S2"));
-  }
+  EXPECT_THAT(get_error("job.toml", make_task("status!=faild")), HasSubstr(R"(the rows have "passed", "failed".)"));
+  EXPECT_THAT(get_error("job.toml", make_task("status!=Failed", "status = 'Failed'")), HasSubstr("use one spelling"));
+  EXPECT_THAT(get_error("job.toml", make_task("k!=5")), testing::EndsWith(R"(the rows have "0", "1")"));
+  load_job("job.toml", make_task("status!=failed"));
+  EXPECT_THAT(get_task_names(), ElementsAre("t/S1"));
+  load_job("job.toml", make_task("status=bad", "status = 'bad'") + "\ntasks.u.command = 'x'");
+  EXPECT_THAT(get_task_names(), ElementsAre("u"));
 }
 
 TEST_F(TaskInputsTest, JoinDoesNotDependOnOrderOfSheets) {
