@@ -105,23 +105,33 @@ absl::StatusOr<pb::ClientReply> fetch_rows(SchedulerClient& client, Listing list
 
 void print_rows(const CommonArguments& common, Listing listing, const pb::ClientReply& reply) {
   const MessageList rows = list_rows(reply);
-  print_output(common.print_json ? format_json(rows) : format_table(rows, get_columns(listing)));
+  std::vector<Column> columns = get_columns(listing);
+  if (std::ranges::any_of(reply.objects(), [](const pb::ObjectStatus& object) { return !object.stored_url().empty(); }))
+    columns.push_back({"STORED AT", "stored_url"});
+  print_output(common.print_json ? format_json(rows) : format_table(rows, columns));
 }
 
 std::string format_status(const pb::JobStatus& status) {
-  std::string text = format_fields(status, {{"Job", "id"},
-                                            {"Name", "name"},
-                                            {"State", "state"},
-                                            {"Submitted", "submitted_at_unix_ms"},
-                                            {"Elapsed", "elapsed_seconds"},
-                                            {"Attempts", "attempt_count"},
-                                            {"Reruns", "rerun_count"},
-                                            {"Results", "result_count"},
-                                            {"Delivered", "delivered_result_count"},
-                                            {"Written", "bytes_written"},
-                                            {"Transferred", "bytes_transferred"},
-                                            {"Stored", "bytes_stored"},
-                                            {"Peak stored", "peak_bytes_stored"}});
+  std::vector<Column> fields = {{"Job", "id"},
+                                {"Name", "name"},
+                                {"State", "state"},
+                                {"Submitted", "submitted_at_unix_ms"},
+                                {"Elapsed", "elapsed_seconds"},
+                                {"Attempts", "attempt_count"},
+                                {"Reruns", "rerun_count"},
+                                {"Results", "result_count"},
+                                {"Delivered", "delivered_result_count"},
+                                {"Written", "bytes_written"},
+                                {"Transferred", "bytes_transferred"},
+                                {"Stored", "bytes_stored"},
+                                {"Peak stored", "peak_bytes_stored"}};
+  if (status.bytes_imported() > 0) fields.push_back({"Imported", "bytes_imported"});
+  if (!status.results_url().empty())
+    fields.insert(fields.end(), {{"Results URL", "results_url"}, {"Exported", "bytes_exported"}});
+  if (!status.store_url().empty())
+    fields.insert(fields.end(),
+                  {{"Store URL", "store_url"}, {"Spilled", "bytes_spilled"}, {"In store", "bytes_in_store"}});
+  std::string text = format_fields(status, fields);
   text += "\n" + format_table({&status.task_counts()}, {{"WAITING", "waiting"},
                                                         {"READY", "ready"},
                                                         {"RUNNING", "running"},

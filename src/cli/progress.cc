@@ -86,9 +86,15 @@ void ProgressDisplay::show_last_notice(std::string_view message) {
 
 void ProgressDisplay::show_summary(const pb::JobStatus& status) {
   for (const std::string& error : status.errors()) show_notice(error);
-  show_notice(fmt::format("job {} {} after {}: {}; {} written, {} transferred", status.id(), status.state(),
+  std::string storage_sizes;
+  for (const auto& [bytes, verb] :
+       {std::pair(status.bytes_imported(), "imported"), std::pair(status.bytes_exported(), "exported"),
+        std::pair(status.bytes_spilled(), "spilled")}) {
+    if (bytes > 0) storage_sizes += fmt::format(", {} {}", format_size(bytes), verb);
+  }
+  show_notice(fmt::format("job {} {} after {}: {}; {} written, {} transferred{}", status.id(), status.state(),
                           format_elapsed_time(status), format_counts(status), format_size(status.bytes_written()),
-                          format_size(status.bytes_transferred())));
+                          format_size(status.bytes_transferred()), storage_sizes));
   for (const std::string& note : status.notes()) show_notice(fmt::format("job {}: {}", status.id(), note));
 }
 

@@ -59,7 +59,11 @@ void add_job(const pb::JobStatus& job, MetricFamilies& families) {
   families.add_value("job_stored_bytes", "Bytes of all replicas.", labels, job.bytes_stored());
   families.add_value("job_written_bytes_total", "Bytes that tasks wrote.", labels, job.bytes_written());
   families.add_value("job_transferred_bytes_total", "Bytes moved between workers.", labels, job.bytes_transferred());
-  families.add_value("job_uncollected_results", "Results that wait for a collector.", labels,
+  families.add_value("job_imported_bytes_total", "Bytes imported from URLs.", labels, job.bytes_imported());
+  families.add_value("job_exported_bytes_total", "Bytes written to the results URL.", labels, job.bytes_exported());
+  families.add_value("job_spilled_bytes_total", "Bytes written to the job's store.", labels, job.bytes_spilled());
+  families.add_value("job_store_bytes", "Bytes in the job's store.", labels, job.bytes_in_store());
+  families.add_value("job_uncollected_results", "Results that wait for a collector or an export.", labels,
                      job.uncollected_result_count());
 }
 

@@ -23,6 +23,9 @@ std::string_view get_fault_name(FaultKind kind) {
                                                                   "slow_journal",       "scheduler_backlog",
                                                                   "client_crash"});
   static_assert(kNames.size() == static_cast<size_t>(FaultKind::kCount));
+  static constexpr auto kStorageNames = std::to_array<std::string_view>(
+      {"store_outage", "store_refusal", "store_partition", "lost_stored_object", "corrupt_stored_object"});
+  if (kind > FaultKind::kCount) return kStorageNames.at(static_cast<size_t>(kind) - kNames.size() - 1);
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -64,7 +67,7 @@ void FaultInjector::delay_tasks(const TaskDelay& delay) {
 void FaultInjector::inject_fault(const Fault& fault) {
   SIMULATION_TRACE(world_, "FAULT", "{} w{} duration_us={} magnitude={}", get_fault_name(fault.kind), fault.worker,
                    fault.duration_us, fault.magnitude);
-  world_.observer->observe_fault(fault);
+  if (fault.kind < FaultKind::kCount) world_.observer->observe_fault(fault);
   Network& network = world_.network;
   WorkerMachine& machine = *world_.workers[fault.worker];
   WorkerHost* host = machine.get_host();
@@ -132,6 +135,17 @@ void FaultInjector::inject_fault(const Fault& fault) {
     case FaultKind::kClientCrash:
       for (JobClient& client : clients_) client.restart_process(fault.duration_us);
       return;
+    case FaultKind::kStoreOutage:
+      world_.object_store.unavailable_until = end_time;
+      return;
+    case FaultKind::kStoreRefusal:
+      world_.object_store.refusing_until = end_time;
+      return;
+    case FaultKind::kStorePartition:
+      return block_both_ways(machine.node, network.get_store_node());
+    case FaultKind::kLostStoredObject:
+    case FaultKind::kCorruptStoredObject:
+      return damage_stored_object(/*is_lost=*/fault.kind == FaultKind::kLostStoredObject);
     case FaultKind::kCount:
       return;
   }
@@ -157,6 +171,16 @@ void FaultInjector::corrupt_replica(WorkerMachine& machine) {
   const ObjectId id = world_.random.draw_element(ids);
   SIMULATION_TRACE(world_, "FAULT", "{} is corrupt on {}", id, machine.name);
   machine.disk.files.at(id).is_corrupt = true;
+}
+
+void FaultInjector::damage_stored_object(bool is_lost) {
+  ObjectStore& store = world_.object_store;
+  if (store.objects.empty()) return;
+  const auto entry = std::next(store.objects.begin(), world_.random.draw_integer(0, store.objects.size() - 1));
+  SIMULATION_TRACE(world_, "FAULT", "{} is damaged", entry->first);
+  store.damaged_urls.insert(entry->first);
+  entry->second.is_corrupt = true;
+  if (is_lost) store.objects.erase(entry);
 }
 
 void FaultInjector::drain_worker(const Fault& fault) {

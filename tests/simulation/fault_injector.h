@@ -24,6 +24,7 @@ class FaultInjector {
   void delay_tasks(const TaskDelay& delay);
   void restart_worker(const Fault& fault);
   void corrupt_replica(WorkerMachine& machine);
+  void damage_stored_object(bool is_lost);
   void drain_worker(const Fault& fault);
 
   World& world_;

@@ -134,6 +134,8 @@ class GreedyPolicy : public Policy {
     const Key key = job.get_key(object);
     const Download* download = worker.find_download(key);
     if (worker.has_present_replica(key) || (download && download->source != kNone)) return true;
+    if (job.objects[object].present_count == 0)
+      return commands_.start_fetch(key, worker.index, kStoreSource, /*is_durable=*/false);
     const WorkerIndex source = std::ranges::min(job.objects[object].holders, {}, [&](WorkerIndex index) {
       const WorkerEntry& holder = core_.get_worker(index);
       return std::pair(!core_.can_download(key, worker, holder), holder.outgoing.active_bytes);

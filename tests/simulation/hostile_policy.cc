@@ -55,10 +55,12 @@ class HostilePolicy : public Policy {
     return indexes.empty() || random_.draw_bool(0.1) ? draw_index(count) : random_.draw_element(indexes);
   }
   ObjectIndex draw_object(const Job& job) {
-    return draw_preferred_index(job.objects.size(),
-                                [&](uint32_t index) { return !job.objects[index].holders.empty(); });
+    return draw_preferred_index(job.objects.size(), [&](uint32_t index) {
+      return !job.objects[index].holders.empty() || job.has_stored_copy(index);
+    });
   }
   WorkerIndex draw_holder(const Job& job, ObjectIndex object) {
+    if (object < job.objects.size() && job.has_stored_copy(object) && random_.draw_bool(0.5)) return kStoreSource;
     const bool has_holder = object < job.objects.size() && !job.objects[object].holders.empty();
     return has_holder && random_.draw_bool(0.9) ? random_.draw_element(job.objects[object].holders) : draw_worker();
   }

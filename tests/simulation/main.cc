@@ -122,6 +122,8 @@ void add_performance_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--fault-file", options.fault_path, "Lines of TIME_S KIND WORKER DURATION_S VALUE");
   command.add_option("--drain-timeout-s", options.drain_timeout_seconds, "As the worker's --drain-timeout");
   command.add_flag("--ephemeral", options.worker.is_ephemeral, "A worker's directory is deleted when it exits");
+  command.add_flag("--store", options.has_store,
+                   "The job has a store, which a worker reaches at half of its link rate");
   command.add_option("--loss-rate", options.losses_per_worker_hour, "Losses per worker and hour, such as 0.02");
   command.add_option("--returning-share", options.returning_share, "Share of lost workers that keep their disk");
   command.add_option("--replacement-s", options.replacement_seconds, "Time until a lost worker starts again");

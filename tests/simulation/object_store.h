@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -64,6 +65,8 @@ class ObjectStore {
   // The faults that are in effect.
   TimeUs unavailable_until = 0;  // Requests time out.
   TimeUs refusing_until = 0;     // Requests fail at once, as with an expired credential.
+
+  std::set<std::string> damaged_urls;  // A fault has at some time erased or corrupted these.
 
   uint64_t copied_bytes = 0;  // Of the StoreCopy orders whose write has landed.
   uint64_t exported_bytes = 0;

@@ -170,6 +170,11 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
   fmt::print("written_gb={:.3f} moved_gb={:.3f} moved_per_written={:.4f} max_copies_sent={:.2f}\n",
              workload.output_bytes / 1e9, cluster.moved_bytes / 1e9, cluster.moved_bytes / workload.output_bytes,
              cluster.max_sent_bytes / workload.hottest_object_bytes);
+  if (!scenario.jobs.front().graph->get_store_url().empty()) {
+    uint64_t spilled_bytes = 0;
+    for (const pb::JobStatus& status : result.job_statuses) spilled_bytes += status.bytes_spilled();
+    fmt::print("spilled_gb={:.3f}\n", spilled_bytes / 1e9);
+  }
   fmt::print("cross_zone_gb={:.3f} mean_core_s={:.2f} max_core_s={:.2f}\n", result.cross_zone_bytes / 1e9,
              cluster.core_seconds / result.workers.size(), cluster.max_core_seconds);
   fmt::print("peak_worker_disk_gb={:.3f} peak_cluster_disk_gb={:.3f} eviction_count={} stolen_task_count={}\n",

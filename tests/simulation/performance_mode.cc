@@ -9,6 +9,7 @@
 #include "simulation/fault_file.h"
 #include "simulation/performance_figures.h"
 #include "simulation/simulation.h"
+#include "simulation/store_scenario.h"
 
 namespace handoff::simulation {
 namespace {
@@ -152,7 +153,7 @@ int run_performance_mode(const PerformanceOptions& options) {
     fmt::print(stderr, "{}\n", compiled.status().ToString());
     return 2;
   }
-  Scenario scenario = build_scenario(options, compiled->graph);
+  Scenario scenario = build_scenario(options, options.has_store ? add_store(*compiled->graph) : compiled->graph);
   if (const absl::Status status =
           options.fault_path.empty() ? absl::OkStatus() : read_fault_file(options.fault_path, scenario);
       !status.ok()) {

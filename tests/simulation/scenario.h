@@ -120,7 +120,12 @@ enum class FaultKind : uint8_t {
   kSlowJournal,         // Journal syncs take up to `magnitude` microseconds longer.
   kSchedulerBacklog,    // Workers' reports wait up to `magnitude` microseconds; heartbeats and Hello overtake them.
   kClientCrash,         // Every submitter and collector dies and restarts.
-  kCount,
+  kCount,               // Of the kinds above. Only add_storage draws the following ones, which harm no worker.
+  kStoreOutage,         // Requests to the storage time out.
+  kStoreRefusal,        // They fail at once.
+  kStorePartition,      // Those of one worker time out.
+  kLostStoredObject,    // One stored copy or exported result disappears.
+  kCorruptStoredObject,
 };
 
 struct Fault {

@@ -62,6 +62,9 @@ function createJobCard(job) {
     `${formatCount(status.rerun_count)} reruns`,
     `${formatSize(status.bytes_written)} written`,
     `${formatSize(status.bytes_transferred)} moved`,
+    ...(Number(status.bytes_imported) > 0 ? [`${formatSize(status.bytes_imported)} imported`] : []),
+    ...(status.results_url ? [`${formatSize(status.bytes_exported)} exported`] : []),
+    ...(status.store_url ? [`${formatSize(status.bytes_in_store)} in the store`] : []),
     `${formatCount(status.delivered_result_count)} / ${formatCount(status.result_count)} results`,
   ];
   const otherErrors = status.errors.filter((error) => !failures.some((failure) => isErrorOf(error, failure)));

@@ -65,7 +65,7 @@ void remove_stored_copy(State& state, Job& job, ObjectIndex object) {
 
 // Only a worker can serve a collector, or protect an exported result of rerun=never.
 bool needs_restored_replica(const Job& job, ObjectIndex object) {
-  return job.objects[object].present_count == 0 && job.objects[object].is_available &&
+  return job.objects[object].present_count == 0 && job.has_stored_copy(object) &&
          ((job.is_pending_result(object) && !job.exports_results()) ||
           (!job.is_stored_durably(object) && is_retained(job, object)));
 }
@@ -171,7 +171,9 @@ void restore_replicas(State& state, Job& job) {
   std::vector<ObjectIndex> objects;
   for (auto entry = restores.begin(); entry != restores.end() && objects.size() < kMaxDownloadCount;) {
     if (needs_restored_replica(job, *entry)) {
-      objects.push_back(*entry++);
+      // The others wait for the end of a rollback, or for the other outputs of their task.
+      if (job.objects[*entry].is_available) objects.push_back(*entry);
+      ++entry;
     } else {
       entry = restores.erase(entry);
     }

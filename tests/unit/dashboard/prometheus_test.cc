@@ -24,6 +24,21 @@ TEST(PrometheusTest, EscapesLabelsAndSumsWorkersWithEqualNames) {
   EXPECT_THAT(format_prometheus_metrics(sample), HasSubstr(R"(handoff_worker_stored_bytes{worker="a\"b\\c\nd"} 7)"));
 }
 
+TEST(PrometheusTest, ListsTheStorageBytesOfALiveJob) {
+  Sample sample;
+  pb::JobStatus& job = *sample.jobs.Add();
+  job.set_state("running");
+  job.set_bytes_imported(1);
+  job.set_bytes_exported(2);
+  job.set_bytes_spilled(4);
+  job.set_bytes_in_store(3);
+  const std::string text = format_prometheus_metrics(sample);
+  EXPECT_THAT(text, HasSubstr(R"(handoff_job_imported_bytes_total{job_id="0",job_name=""} 1)"));
+  EXPECT_THAT(text, HasSubstr(R"(handoff_job_exported_bytes_total{job_id="0",job_name=""} 2)"));
+  EXPECT_THAT(text, HasSubstr(R"(handoff_job_spilled_bytes_total{job_id="0",job_name=""} 4)"));
+  EXPECT_THAT(text, HasSubstr(R"(handoff_job_store_bytes{job_id="0",job_name=""} 3)"));
+}
+
 TEST(PrometheusTest, OmitsTheCountersOfAWorkerThatHasNotReportedThem) {
   Sample sample;
   pb::WorkerStatus& worker = *sample.workers.Add();
