@@ -74,6 +74,7 @@ describes the present.
 | Entry | Subject |
 |---|---|
 | [axis-matching](axis-matching.md) | Matching tasks through sample sheets |
+| [declared-values](declared-values.md) | Refusing summary rows and absent values, in place of guessing |
 | [explicit-bindings](explicit-bindings.md) | Rules in place of guesses for bindings, join keys and sections of sheets |
 | [submit-speed](submit-speed.md) | Compiling a large job quickly |
 | [collector](collector.md) | Collecting results durably |
