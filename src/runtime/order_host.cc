@@ -56,6 +56,7 @@ void OrderHost::apply_effect(const StoreCopy& effect) {
 
 void OrderHost::apply_effect(const DeleteStored& effect) {
   start_order(effect.order, delete_threads_, [this, effect] {
+    if (effect.is_stray_copy) return storage_->remove_upload(effect.urls.front());
     HANDOFF_RETURN_IF_ERROR(storage_->remove_objects(effect.urls));
     return effect.prefix_url.empty() ? absl::OkStatus() : storage_->remove_directory(effect.prefix_url);
   });

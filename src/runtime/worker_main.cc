@@ -28,6 +28,8 @@ constexpr uint64_t kMinMarginBytes = 1 << 20;
 constexpr uint64_t kMaxMarginBytes = uint64_t{4} << 30;
 // Each thread encrypts about 10 Gbit/s, and may have its own connection to each peer.
 constexpr uint32_t kMaxNetworkThreadCount = 16;
+// The scheduler repeats what fails for an outage, and shows the cause in the status only once it has been reported.
+constexpr TimeUs kStorageRetryTimeoutUs = 5 * kSecond;
 
 // Subtracts the log's capacity from the limit, and a margin for the bytes that tasks write between two samples. The
 // default limit needs no margin, because it leaves a tenth of the file system free. See journal/disk-limit.md.
@@ -112,6 +114,7 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   WorkerResources resources{.skip_sync = options.skip_sync};
   HANDOFF_ASSIGN_OR_RETURN(resources.access, read_access_file(options.access_path));
   HANDOFF_ASSIGN_OR_RETURN(StorageConfig storage_config, load_storage_config(""));
+  storage_config.retry_timeout_us = kStorageRetryTimeoutUs;
   resources.storage = make_storage(std::move(storage_config));
   HANDOFF_RETURN_IF_ERROR(parse_addresses(options, resources));
   HANDOFF_ASSIGN_OR_RETURN(ResourceCounts resource_counts, parse_resource_counts(options.resources));

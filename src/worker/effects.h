@@ -176,6 +176,7 @@ struct DeleteStored {
   OrderKey order = 0;
   std::vector<std::string> urls;
   std::string prefix_url;
+  bool is_stray_copy = false;  // The one URL is that of a cancelled StoreCopy, and its incomplete upload goes too.
 };
 
 // As pb::ExportResults says. Answer: OrderFinished.
@@ -183,6 +184,7 @@ struct ExportResults {
   OrderKey order = 0;
   std::shared_ptr<const pb::ExportResults> request;
   std::vector<ObjectId> replicas;  // The local replica for each of request->results().
+  TimeUs lease_us = 0;             // The export waits this long after it has fenced another one.
 };
 
 // Hastens the OrderFinished of a StoreCopy or an ExportResults, even during an outage. It may already be on its way.

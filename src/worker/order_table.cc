@@ -44,7 +44,7 @@ void OrderTable::add_order(const pb::DeleteStored& request) {
       DeleteStored{key, {request.urls().begin(), request.urls().end()}, request.prefix_url()});
 }
 
-void OrderTable::add_order(pb::ExportResults request) {
+void OrderTable::add_order(pb::ExportResults request, TimeUs lease_us) {
   std::vector<ObjectId> ids;
   for (const pb::ExportResults::Result& result : request.results()) {
     const std::optional<ObjectId> id =
@@ -54,7 +54,7 @@ void OrderTable::add_order(pb::ExportResults request) {
   }
   const OrderKey key = register_order({.answered_id = request.order_id(), .job = request.job(), .pinned_ids = ids});
   context_.effects.emplace_back(
-      ExportResults{key, std::make_shared<const pb::ExportResults>(std::move(request)), std::move(ids)});
+      ExportResults{key, std::make_shared<const pb::ExportResults>(std::move(request)), std::move(ids), lease_us});
 }
 
 void OrderTable::cancel_order(OrderKey key, Order& order) {
@@ -112,7 +112,8 @@ bool OrderTable::has_cancelled_orders() const {
 void OrderTable::issue_effects() {
   while (get_next_deadline() <= context_.now_us) {
     const StrayCopy copy = std::move(stray_copies_.extract(stray_copies_.begin()).mapped());
-    context_.effects.emplace_back(DeleteStored{register_order({.stray_copy = copy}), {copy.url}});
+    context_.effects.emplace_back(
+        DeleteStored{register_order({.stray_copy = copy}), {copy.url}, "", /*is_stray_copy=*/true});
   }
 }
 

@@ -22,7 +22,7 @@ class OrderTable {
 
   void add_order(const pb::StoreCopy& request);
   void add_order(const pb::DeleteStored& request);
-  void add_order(pb::ExportResults request);
+  void add_order(pb::ExportResults request, TimeUs lease_us);
   // Cancels the job's copies and exports. They are answered with FAILURE_REPLICA once they can write no more.
   void cancel_job(JobId job);
   // Cancels all copies and exports, and lets the deletes continue. None of these orders is answered.

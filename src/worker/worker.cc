@@ -183,7 +183,7 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
     case pb::SchedulerMessage::kDeleteStored:
       return orders_.add_order(message.delete_stored());
     case pb::SchedulerMessage::kExportResults:
-      return orders_.add_order(std::move(*message.mutable_export_results()));
+      return orders_.add_order(std::move(*message.mutable_export_results()), lease_us_);
     case pb::SchedulerMessage::kShutdown:
       return start_shutdown(message.shutdown().keeps_replicas());
     default:

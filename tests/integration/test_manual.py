@@ -42,6 +42,12 @@ def test_quick_start(tmp_path):
     assert re.search(r"task split/S4 failed: attempt 3 .*chr2\.tsv", output)
 
 
+def test_storage_page(tmp_path):
+    output = run_script(read_code_blocks("docs/storage.md", "sh")[0], tmp_path)
+    assert "2 tasks are skipped and 2 remain" in output
+    assert re.findall(r"^\d+$", output, re.MULTILINE) == ["100", "300"]
+
+
 def test_cluster_by_hand(tmp_path):
     with reserve_port() as reservation:
         variables = {"scheduler_host": "127.0.0.1", "port": str(reservation.getsockname()[1])}

@@ -21,7 +21,8 @@ struct NamedObject {
 
 class JobGenerator {
  public:
-  JobGenerator(Random& random, uint32_t max_cpus, Focus focus) : random_(random), max_cpus_(max_cpus), focus_(focus) {}
+  JobGenerator(Random& random, uint32_t max_cpus, Focus focus, bool has_imports)
+      : random_(random), max_cpus_(max_cpus), focus_(focus), has_imports_(has_imports) {}
 
   RandomJob generate_job() {
     std::vector<NamedObject> shared_objects = add_header();
@@ -47,6 +48,7 @@ class JobGenerator {
       job_.working_set_bytes = job_.total_bytes;
     }
 
+    lines_[0] += fmt::format(R"("files":{{{}}}}})", fmt::join(file_entries_, ","));
     for (size_t index = 1; index < lines_.size(); ++index) {
       std::swap(lines_[index], lines_[random_.draw_integer(1, index)]);
     }
@@ -69,19 +71,21 @@ class JobGenerator {
     return size_bytes;
   }
 
-  // Returns the job's files.
+  NamedObject add_file(const std::string& name) {
+    const std::string source = has_imports_ ? "s3://sources/" + name : name;
+    const NamedObject file = {fmt::format("\"files/{}\"", name), draw_object_size()};
+    options_.known_contents[source] = {file.size_bytes, {random_.draw_bits(), 1}};
+    file_entries_.push_back(fmt::format(R"("{}":"{}")", name, source));
+    return file;
+  }
+
+  // Returns the shared files. generate_job appends all files to the line.
   std::vector<NamedObject> add_header() {
     std::vector<NamedObject> files;
-    std::vector<std::string> entries;
-    for (int index = random_.draw_choice({0, 0, 0, 1, 3}); index > 0; --index) {
-      const std::string name = fmt::format("f{}", index);
-      files.push_back({fmt::format("\"files/{}\"", name), draw_object_size()});
-      options_.known_contents[name] = {files.back().size_bytes, {random_.draw_bits(), 1}};
-      entries.push_back(fmt::format(R"("{0}":"{0}")", name));
-    }
+    for (int index = random_.draw_choice({0, 0, 0, 1, 3}); index > 0; --index)
+      files.push_back(add_file(fmt::format("f{}", index)));
     const std::string failure_limit = random_.draw_bool(0.05) ? R"(,"max_failed_tasks":1)" : "";
-    lines_.push_back(fmt::format(R"({{"name":"random","priority":{}{},"files":{{{}}}}})", random_.draw_integer(0, 1),
-                                 failure_limit, fmt::join(entries, ",")));
+    lines_.push_back(fmt::format(R"({{"name":"random","priority":{}{},)", random_.draw_integer(0, 1), failure_limit));
     return files;
   }
 
@@ -101,6 +105,8 @@ class JobGenerator {
           inputs.push_back(objects[random_.draw_integer(std::max<int64_t>(0, count - window_size), count - 1)]);
         }
       }
+      for (int count = has_imports_ ? random_.draw_choice({0, 0, task == 0 ? 2 : 0, 1}) : 0; count > 0; --count)
+        inputs.push_back(objects.emplace_back(add_file(fmt::format("i{}", file_entries_.size()))));
       add_task(inputs, objects, task + 1 == task_count);
     }
     return objects;
@@ -165,6 +171,7 @@ class JobGenerator {
   Random& random_;
   const uint32_t max_cpus_;
   const Focus focus_;
+  const bool has_imports_;
   const int64_t max_bytes_ = random_.draw_choice({10'000, 2'000'000, 20'000'000});
   const int64_t max_sleep_ms_ = random_.draw_choice({20, 500, 3000, 10000});
   const double shared_input_probability_ = random_.draw_choice({0.2, 1.0});
@@ -186,13 +193,14 @@ class JobGenerator {
   const double memory_list_probability_ = retry_random_.draw_bool(optional_probability_ > 0 ? 0.5 : 0.1) ? 0.3 : 0;
   CompileOptions options_;
   std::vector<std::string> lines_;
+  std::vector<std::string> file_entries_;
   RandomJob job_;
 };
 
 }  // namespace
 
-RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus) {
-  return JobGenerator(random, max_cpus, focus).generate_job();
+RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus, bool has_imports) {
+  return JobGenerator(random, max_cpus, focus, has_imports).generate_job();
 }
 
 }  // namespace handoff::simulation

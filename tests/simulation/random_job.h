@@ -26,6 +26,7 @@ enum class Focus : uint8_t {
 };
 
 // The graph has a few shared tasks and files, components that may read them, and sometimes a final barrier.
-RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus);
+// With `has_imports`, the files are URLs, and components have some of their own.
+RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus, bool has_imports = false);
 
 }  // namespace handoff::simulation

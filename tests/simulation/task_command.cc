@@ -20,6 +20,7 @@ uint64_t parse_number(const std::string& text) {
 
 TaskCommand parse_task_command(const pb::TaskSpec& spec) {
   TaskCommand command;
+  if (spec.has_import_source()) return {.output_sizes = {spec.import_source().size_bytes()}};
   int index = 2;
   for (; index + 1 < spec.arguments_size() && spec.arguments(index).starts_with("--"); index += 2) {
     const std::string& option = spec.arguments(index);

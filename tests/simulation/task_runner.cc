@@ -98,6 +98,7 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   sandbox.start_time = world_.get_time();
   sandbox.start_leased_time = host_.get_leased_time();
   host_.machine.add_command_cpus(sandbox.assign->spec().cpus());
+  if (sandbox.assign->spec().has_import_source()) return start_import(sandbox);
   const double core_us = hardware.start_cpu_us + shared_us;
   if (core_us == 0) return schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
   const Action start_first_step = [this, id = sandbox.id, shared_us] {
@@ -108,6 +109,28 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   };
   machine.cores.add_request(core_us * sandbox.slowdown,
                             [process = host_.process, start_first_step] { process->run_action(start_first_step); });
+}
+
+void TaskRunner::start_import(Sandbox& sandbox) {
+  const uint64_t size_bytes = sandbox.outputs[0].size_bytes;
+  const auto get_source_state = [this, size_bytes] {
+    // A refusal would use retries, which the checker expects only of commands that fail.
+    const bool is_serving = world_.object_store.get_availability(host_.machine.node) == SourceState::kServing;
+    return SourceState{is_serving ? SourceState::kServing : SourceState::kSilent, size_bytes};
+  };
+  const auto finish_download = [this, id = sandbox.id](std::optional<pb::FetchFailed::Cause> failure) {
+    Sandbox& sandbox = get_sandbox(id);
+    if (!failure) return schedule_step(sandbox, 0, &TaskRunner::write_next_outputs);
+    end_processes(sandbox, std::nullopt);
+    host_.deliver_event(make_exit_event(id, pb::OUTCOME_STORAGE_UNAVAILABLE));
+  };
+  sandbox.import_transfer = Transfer::start_transfer(world_, {.source = world_.network.get_store_node(),
+                                                              .target = host_.machine.node,
+                                                              .receiver = host_.process,
+                                                              .size_bytes = size_bytes,
+                                                              .get_source_state = get_source_state,
+                                                              .on_chunk = [](uint64_t, bool) {},
+                                                              .on_end = finish_download});
 }
 
 void TaskRunner::schedule_step(Sandbox& sandbox, TimeUs duration_us, Step step) {
@@ -186,6 +209,7 @@ void TaskRunner::exit_command(Sandbox& sandbox) {
 
 void TaskRunner::end_processes(Sandbox& sandbox, std::optional<int> exit_code) {
   sandbox.is_running = false;
+  if (sandbox.import_transfer) sandbox.import_transfer->cancel();
   sandbox.reserved_bytes = std::min(sandbox.reserved_bytes, sandbox.stored_bytes);
   const TimeUs run_time_us = host_.get_leased_time() - sandbox.start_leased_time;
   const int64_t cpus = sandbox.assign->spec().cpus();

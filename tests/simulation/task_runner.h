@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "simulation/task_command.h"
+#include "simulation/transfer.h"
 #include "simulation/world.h"
 #include "worker/config.h"
 #include "worker/effects.h"
@@ -53,6 +54,7 @@ class TaskRunner {
     std::shared_ptr<const pb::Assign> assign;
     AttemptId attempt;
     TaskCommand command;
+    std::shared_ptr<Transfer> import_transfer;
     std::vector<ObjectContent> inputs;
     std::vector<ObjectContent> outputs;
     TimeUs step_us = 0;
@@ -76,6 +78,8 @@ class TaskRunner {
   Sandbox* find_running_sandbox(worker::SandboxId id);
   // Runs `step` once the task has run for another `duration_us`, unless it is killed first.
   void schedule_step(Sandbox& sandbox, TimeUs duration_us, Step step);
+  // Downloads the source from the store, and then continues like a command that writes its output.
+  void start_import(Sandbox& sandbox);
   void write_next_outputs(Sandbox& sandbox);
   void write_bytes(Sandbox& sandbox, uint64_t size_bytes);
   void store_output(Sandbox& sandbox, uint32_t output_index, bool is_synced);
