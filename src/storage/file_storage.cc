@@ -115,14 +115,22 @@ std::string get_temporary_prefix(const fs::path& path) {
   return fmt::format(".partial-{:016x}-", hash_bytes(path.filename().native()).low);
 }
 
+// remove_upload removes an empty directory, and may do so between the two steps.
+absl::StatusOr<FileDescriptor> create_with_directories(const fs::path& path) {
+  constexpr int kMaxAttemptCount = 10;
+  for (int attempt_count = 1;; ++attempt_count) {
+    HANDOFF_RETURN_IF_ERROR(make_synced_directories(path.parent_path()));
+    absl::StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, kUserFileMode);
+    if (get_errno(file.status()) != ENOENT || attempt_count == kMaxAttemptCount) return file;
+  }
+}
+
 // Calls `write_contents` for a temporary file beside `url`, and then renames or links it.
 absl::Status publish_file(std::string_view url, bool replaces, absl::FunctionRef<absl::Status(int)> write_contents) {
   HANDOFF_ASSIGN_OR_RETURN(const fs::path path, parse_path(url));
   const fs::path temporary_path = path.parent_path() / (get_temporary_prefix(path) + generate_random_hex(8));
-  absl::Status status = [&] {
-    HANDOFF_RETURN_IF_ERROR(make_synced_directories(path.parent_path()));
-    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file,
-                             open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, kUserFileMode));
+  const absl::Status status = [&] {
+    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, create_with_directories(temporary_path));
     HANDOFF_RETURN_IF_ERROR(write_contents(file.get()));
     HANDOFF_RETURN_IF_ERROR(sync_and_close_file(std::move(file)));
     if ((replaces ? ::rename : ::link)(temporary_path.c_str(), path.c_str()) != 0) {
@@ -132,9 +140,7 @@ absl::Status publish_file(std::string_view url, bool replaces, absl::FunctionRef
     return sync_directory(path.parent_path());
   }();
   if (!status.ok() || !replaces) ::unlink(temporary_path.c_str());
-  status = convert_file_error(status, url);
-  // A directory on the way is a file, or was removed meanwhile.
-  return absl::IsNotFound(status) ? replace_code(status, absl::StatusCode::kPermissionDenied) : status;
+  return convert_write_error(status, url);
 }
 
 }  // namespace
@@ -173,6 +179,11 @@ absl::Status convert_file_error(const absl::Status& status, std::string_view url
   return make_storage_error(code, url, get_message(status));
 }
 
+absl::Status convert_write_error(const absl::Status& status, std::string_view url) {
+  const absl::Status converted = convert_file_error(status, url);
+  return absl::IsNotFound(converted) ? replace_code(converted, absl::StatusCode::kPermissionDenied) : converted;
+}
+
 absl::Status make_synced_directories(const fs::path& directory) {
   int result = ::mkdir(directory.c_str(), kUserDirectoryMode);
   if (result != 0 && errno == ENOENT && directory.has_relative_path()) {
@@ -185,13 +196,9 @@ absl::Status make_synced_directories(const fs::path& directory) {
 
 absl::Status copy_verified_file(std::string_view url, int descriptor, const FileDigest& expected_digest,
                                 int target_descriptor) {
-  UploadReader reader(url, descriptor, expected_digest);
-  std::vector<char> buffer(std::min<uint64_t>(kBlockBytes, expected_digest.size_bytes));
-  do {
-    HANDOFF_ASSIGN_OR_RETURN(const std::string_view bytes, reader.read_block(buffer));
-    HANDOFF_RETURN_IF_ERROR(write_all(target_descriptor, bytes));
-  } while (reader.get_remaining_bytes() > 0);
-  return absl::OkStatus();
+  return UploadReader(url, descriptor, expected_digest).read_remaining_blocks([&](std::string_view bytes) {
+    return write_all(target_descriptor, bytes);
+  });
 }
 
 absl::StatusOr<ObjectInfo> FileStorage::stat_object(std::string_view url) {

@@ -25,6 +25,9 @@ class FileStorage final : public Storage {
 // Gives an error of a system call one of the codes of storage.h, and prefixes it with `url`. Keeps any other `status`.
 absl::Status convert_file_error(const absl::Status& status, std::string_view url);
 
+// Likewise for a write, for which a directory that is missing or is a file is a refusal.
+absl::Status convert_write_error(const absl::Status& status, std::string_view url);
+
 // Creates `directory` and its missing ancestors with the permissions of the umask, and syncs the new entries.
 absl::Status make_synced_directories(const std::filesystem::path& directory);
 

@@ -11,6 +11,8 @@ namespace handoff {
 
 // For requests whose time is a round trip.
 inline constexpr size_t kSmallRequestConcurrency = 32;
+// Each large file uses several connections and their buffers.
+inline constexpr size_t kConcurrentFileCount = 8;
 
 // Like run_in_parallel, within the caller's CancellationScope. The first error cancels the other calls and is returned.
 inline absl::Status run_until_error(size_t count, size_t thread_count,

@@ -7,6 +7,7 @@
 
 #include "storage/part_pipeline.h"
 #include "storage/retry.h"
+#include "storage/s3_metadata.h"
 #include "storage/storage_errors.h"
 
 namespace handoff {
@@ -136,8 +137,8 @@ absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpRes
       has_strong_etag ? remove_quotes(etag) : fmt::format("{}@{}{}", *size_bytes, time_text, etag);
   if (absl::Time time; absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", time_text, &time, nullptr))
     info.changed_at_ns = info.modified_at_ns = absl::ToUnixNanos(time);
-  info.is_executable = !response.get_header("x-amz-meta-handoff-executable").empty();
-  info.link_target = unescape_url_text(response.get_header("x-amz-meta-handoff-link"));
+  info.is_executable = !response.get_header(kExecutableHeader).empty();
+  info.link_target = unescape_url_text(response.get_header(kLinkHeader));
   return info;
 }
 

@@ -1,6 +1,6 @@
 #include "storage/s3_storage.h"
 
-#include "storage/cleanup_scope.h"
+#include "storage/deadline_scope.h"
 #include "storage/parallel_calls.h"
 #include "storage/part_pipeline.h"
 #include "storage/ranged_download.h"
@@ -81,7 +81,7 @@ absl::Status S3Storage::upload_file(std::string_view url, int descriptor, const 
   HANDOFF_ASSIGN_OR_RETURN(S3Upload upload, S3Upload::start(client_, url));
   absl::Status status = upload.upload_parts(reader);
   if (status.ok()) status = upload.complete_upload().status();
-  const CleanupScope cleanup;
+  const DeadlineScope cleanup(kCleanupTimeoutUs);
   // An earlier upload to this key may have been interrupted, and without the marker nobody would find it.
   if (abort_listed_uploads(client_, url).ok()) remove_objects({&marker_url, 1}).IgnoreError();
   return absl::IsAborted(status) ? replace_code(status, absl::StatusCode::kUnavailable) : status;

@@ -21,6 +21,7 @@ class S3Storage final : public Storage {
   absl::Status remove_objects(std::span<const std::string> urls) override;
   absl::Status remove_upload(std::string_view url) override;
   absl::Status remove_directory(std::string_view directory_url) override;
+  S3Client* get_s3_client() override { return &client_; }
 
  private:
   // `keys` are in the bucket of `url`, which errors name.

@@ -16,6 +16,11 @@ absl::StatusOr<HttpResponse> request_headers(S3Client& client, std::string_view 
 // An upload that has ended already is not an error.
 absl::Status abort_upload(S3Client& client, std::string_view url, std::string_view upload_id);
 
+// Copies `source_url` within the server. Returns kFailedPrecondition if it is no longer `source`, and kAborted if
+// `target_url` exists.
+absl::Status copy_object(S3Client& client, std::string_view source_url, const ObjectInfo& source,
+                         std::string_view target_url);
+
 // Not thread-safe.
 class S3Upload {
  public:
@@ -25,11 +30,10 @@ class S3Upload {
   const std::string& get_id() const { return id_; }
 
   absl::Status upload_parts(UploadReader& reader);
-  // Copies the version `source` of `source_url` within the server.
-  absl::Status copy_parts(std::string_view source_url, const ObjectInfo& source);
+  absl::Status copy_parts(std::string_view source_url, uint64_t size_bytes);
 
   // Returns the new object. It is kAborted if the upload was aborted, or the key has another object already.
-  absl::StatusOr<ObjectInfo> complete_upload();
+  absl::StatusOr<ObjectInfo> complete_upload(const HttpHeaders& headers = {});
 
  private:
   S3Upload(S3Client& client, std::string_view url) : client_(&client), url_(url) {}

@@ -8,15 +8,13 @@
 #include "storage/file_storage.h"
 #include "storage/parallel_calls.h"
 #include "storage/progress_timeout.h"
+#include "storage/s3_metadata.h"
 #include "storage/storage_errors.h"
 
 namespace handoff {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Each large file uses several connections and their buffers.
-constexpr size_t kConcurrentFileCount = 4;
 
 absl::StatusOr<std::vector<ObjectInfo>> list_tree(Storage& storage, std::string_view url, ListOptions options) {
   options.max_count = kMaxSourceEntryCount;
@@ -76,7 +74,8 @@ absl::Status download_entries(Storage& storage, std::string_view url, const std:
     const ObjectInfo& entry = entries[index];
     const fs::path path = directory / entry.name;
     HANDOFF_RETURN_IF_ERROR(make_directories(path.parent_path()));
-    if (entry.is_directory) return absl::OkStatus();
+    if (entry.is_directory || (path.filename() == kEmptyDirectoryMarker && entry.size_bytes == 0))
+      return absl::OkStatus();
     std::string link_target = entry.link_target;
     if (link_target.empty()) {
       HANDOFF_ASSIGN_OR_RETURN(link_target, download_to_path(storage, join_url(url, entry.name), entry.version, path));

@@ -49,6 +49,8 @@ class StorageRouter final : public Storage {
     return absl::OkStatus();
   }
 
+  S3Client* get_s3_client() override { return s3_.get_s3_client(); }
+
  private:
   absl::StatusOr<Storage*> find_backend(std::string_view text) {
     HANDOFF_ASSIGN_OR_RETURN(const Url url, parse_url(text));

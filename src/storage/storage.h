@@ -29,6 +29,8 @@
 
 namespace handoff {
 
+class S3Client;
+
 struct ObjectInfo {
   // Only in a listing: the path relative to the listed directory. That of a directory ends with a slash.
   std::string name;
@@ -97,6 +99,9 @@ class Storage {
   // Removes everything below `directory_url`, with its incomplete uploads. The root of a bucket or of the file system
   // is kInvalidArgument.
   virtual absl::Status remove_directory(std::string_view directory_url) = 0;
+
+  // For the multipart uploads of exports. Null if this object does not support s3:// URLs.
+  virtual S3Client* get_s3_client() { return nullptr; }
 
   // Returns the contents of a small object.
   absl::StatusOr<std::string> read_object(std::string_view url);

@@ -24,4 +24,14 @@ absl::StatusOr<std::string_view> UploadReader::read_block(std::span<char> buffer
   return bytes;
 }
 
+absl::Status UploadReader::read_remaining_blocks(absl::FunctionRef<absl::Status(std::string_view)> sink) {
+  constexpr uint64_t kBlockBytes = 1 << 20;
+  std::vector<char> buffer(std::min(kBlockBytes, get_remaining_bytes()));
+  do {
+    HANDOFF_ASSIGN_OR_RETURN(const std::string_view bytes, read_block(buffer));
+    HANDOFF_RETURN_IF_ERROR(sink(bytes));
+  } while (get_remaining_bytes() > 0);
+  return absl::OkStatus();
+}
+
 }  // namespace handoff

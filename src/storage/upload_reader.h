@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <string>
 
@@ -19,6 +21,8 @@ class UploadReader {
 
   // Fills `buffer` as far as bytes remain, and returns them. The call that reads the last byte verifies the checksum.
   absl::StatusOr<std::string_view> read_block(std::span<char> buffer);
+  // Calls `sink` for each remaining block, and at least once.
+  absl::Status read_remaining_blocks(absl::FunctionRef<absl::Status(std::string_view bytes)> sink);
 
  private:
   const std::string url_;

@@ -58,8 +58,9 @@ class S3Server:
         # Neither server looks for updates or sends telemetry.
         variables = {"MINIO_ROOT_USER": ACCESS_KEY, "MINIO_ROOT_PASSWORD": SECRET_KEY, "HOME": str(directory)}
         variables |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "PATH": os.environ["PATH"]}
+        variables["WEED_MASTER_VOLUME_GROWTH_COPY_1"] = "1"  # A new SeaweedFS waits for 15 s before a second volume.
         with (directory / "server.log").open("w") as log:
-            command = [str(PROGRAMS[kind]), "server", *arguments]
+            command = ["setpriv", "--pdeathsig=KILL", str(PROGRAMS[kind]), "server", *arguments]
             self.process = subprocess.Popen(
                 command, cwd=directory, env=variables, stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
@@ -77,7 +78,7 @@ class S3Server:
         return [
             *(f"-{name}={port}" for name, port in zip(names, ports, strict=True)),
             *("-dir=data", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0"),
-            *("-s3", "-s3.config=s3.json", "-volume.max=1000", "-master.volumeSizeLimitMB=64"),
+            *("-s3", "-s3.config=s3.json", "-volume.max=1000", "-master.volumeSizeLimitMB=4096"),
             *("-volume.minFreeSpace=0", "-master.electionTimeout=100ms", "-master.heartbeatInterval=50ms"),
             *("-filer.localSocket=filer.socket", "-s3.localSocket=s3.socket"),
         ]
@@ -90,7 +91,10 @@ class S3Server:
 
         config = botocore.config.Config(proxies={}, retries={"max_attempts": 0}, max_pool_connections=32)
         session = boto3.Session(ACCESS_KEY, SECRET_KEY, region_name="us-east-1")
-        return session.client("s3", endpoint_url=self.endpoint, config=config)
+        client = session.client("s3", endpoint_url=self.endpoint, config=config)
+        # After `Expect: 100-continue` with an empty body, botocore misreads the next response on the connection.
+        client.meta.events.register("before-sign.s3", lambda request, **_: request.headers.__delitem__("Expect"))
+        return client
 
     def _is_writable(self) -> bool:
         assert self.process.poll() is None, (self.directory / "server.log").read_text()
@@ -113,11 +117,12 @@ class S3Server:
 class Bucket:
     """A new bucket. Its methods go directly to the server, and `environment` leads through `proxy`."""
 
-    def __init__(self, server: S3Server) -> None:
+    def __init__(self, server: S3Server, existing_name: str | None = None) -> None:
         self.server = server
-        self.name = f"bucket-{uuid.uuid4().hex[:12]}"
+        self.name = existing_name or f"bucket-{uuid.uuid4().hex[:12]}"
         self.url = f"s3://{self.name}"
-        server.client.create_bucket(Bucket=self.name)
+        if not existing_name:
+            server.client.create_bucket(Bucket=self.name)
         self.proxy = FaultyProxy(server.port)
         self.environment = make_environment(self.proxy.endpoint)
 
@@ -159,7 +164,7 @@ def serve_until_end_of_input(kind: str, directory: Path) -> None:
         print("skip")
         return
     with contextlib.closing(S3Server(kind, directory)) as server:
-        bucket = Bucket(server)
+        bucket = Bucket(server, "probe")
         if kind == "minio":
             bucket.allow_anonymous_reads()
         tls_proxy = FaultyProxy(server.port, create_certificate(directory))

@@ -63,7 +63,8 @@ TEST_P(StorageTest, ListsAndRemovesMoreThanOnePage) {
 }
 
 TEST_P(StorageTest, ExactlyOneCreationSucceeds) {
-  std::vector<absl::Status> results(8);
+  // SeaweedFS makes each loser wait for seconds.
+  std::vector<absl::Status> results(GetParam() == "seaweedfs" ? 2 : 8);
   run_in_parallel(results.size(), results.size(), [&](size_t index) {
     results[index] = storage_->create_object(url_ + "lock", std::to_string(index));
   });

@@ -1,0 +1,109 @@
+#include "storage/export_records.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/sleep.h"
+#include "storage/parallel_calls.h"
+#include "storage/staged_export.h"
+#include "storage/storage_errors.h"
+
+namespace handoff {
+namespace {
+
+constexpr std::string_view kExportDirectory = ".handoff/exports/";
+constexpr std::string_view kManifestPrefix = "manifest-";
+constexpr size_t kTaskHashLength = 32;
+
+absl::Status read_record(Storage& storage, const std::string& url, pb::ExportRecord* record) {
+  const absl::StatusOr<std::string> contents = storage.read_object(url);
+  if (!contents.ok()) return absl::IsNotFound(contents.status()) ? absl::OkStatus() : contents.status();
+  if (record->ParseFromString(*contents) && record->format_version() == kExportFormatVersion) return absl::OkStatus();
+  return make_storage_error(
+      absl::StatusCode::kUnimplemented, url,
+      fmt::format("it is damaged or from a later release; expected format_version={}", kExportFormatVersion));
+}
+
+}  // namespace
+
+ExportId ExportId::from_task(std::string_view task_name, uint64_t epoch, uint64_t sequence) {
+  return {format_checksum(hash_bytes(task_name)), epoch, sequence};
+}
+
+std::string ExportId::get_record_url(std::string_view results_url) const {
+  return fmt::format("{}{}{}/{}.{}", results_url, kExportDirectory, task_hash, epoch, sequence);
+}
+
+std::string get_manifest_url(std::string_view results_url, uint64_t epoch) {
+  return fmt::format("{}.handoff/{}{}", results_url, kManifestPrefix, epoch);
+}
+
+absl::StatusOr<std::vector<uint64_t>> list_manifest_epochs(Storage& storage, std::string_view results_url) {
+  HANDOFF_ASSIGN_OR_RETURN(
+      const std::vector<ObjectInfo> entries,
+      storage.list_objects(fmt::format("{}.handoff/{}", results_url, kManifestPrefix), {.is_recursive = false}));
+  std::vector<uint64_t> epochs;
+  for (const ObjectInfo& entry : entries) {
+    if (uint64_t epoch = 0; absl::SimpleAtoi(entry.name.substr(kManifestPrefix.size()), &epoch))
+      epochs.push_back(epoch);
+  }
+  std::ranges::sort(epochs);
+  return epochs;
+}
+
+absl::StatusOr<std::vector<ExportId>> list_exports(Storage& storage, std::string_view results_url,
+                                                   std::string_view hash_prefix) {
+  // With the slash, a file system reads only the task's directory.
+  const std::string directory = hash_prefix.size() == kTaskHashLength ? fmt::format("{}/", hash_prefix) : "";
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries,
+                           storage.list_objects(fmt::format("{}{}{}", results_url, kExportDirectory,
+                                                            directory.empty() ? hash_prefix : directory)));
+  std::vector<ExportId> ids;
+  for (const ObjectInfo& entry : entries) {
+    const std::vector<std::string> fields = absl::StrSplit(directory + entry.name, absl::ByAnyChar("/."));
+    if (ExportId id{fields[0]};
+        fields.size() == 3 && absl::SimpleAtoi(fields[1], &id.epoch) && absl::SimpleAtoi(fields[2], &id.sequence))
+      ids.push_back(std::move(id));
+  }
+  return ids;
+}
+
+absl::Status read_records(Storage& storage, std::string_view results_url, std::span<StoredRecord> records) {
+  return run_until_error(records.size(), kSmallRequestConcurrency, [&](size_t index) {
+    auto& [id, record] = records[index];
+    if (record.kind_case() != pb::ExportRecord::KIND_NOT_SET) return absl::OkStatus();
+    return read_record(storage, id.get_record_url(results_url), &record);
+  });
+}
+
+absl::Status abort_intents(Storage& storage, std::string_view results_url, std::span<StoredRecord> records,
+                           TimeUs lease_us) {
+  std::vector<StoredRecord*> intents;
+  for (StoredRecord& stored : records) {
+    if (stored.record.has_intent()) intents.push_back(&stored);
+  }
+  if (intents.empty()) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const Url location, parse_url(results_url));
+  const bool is_s3 = location.scheme == UrlScheme::kS3;
+  HANDOFF_RETURN_IF_ERROR(run_until_error(intents.size(), kConcurrentFileCount, [&](size_t index) {
+    const auto& [id, record] = *intents[index];
+    return is_s3 ? abort_s3_export(storage, results_url, record.intent())
+                 : abort_file_export(results_url, id, record.intent());
+  }));
+  const auto has_uploads = [](const StoredRecord* stored) { return !stored->record.intent().uploads().empty(); };
+  if (is_s3 && std::ranges::any_of(intents, has_uploads))
+    sleep_unless_stopped(CancellationScope::get_token(), lease_us);
+  for (StoredRecord* stored : intents) stored->record.Clear();
+  return read_records(storage, results_url, records);
+}
+
+absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids) {
+  std::vector<std::string> urls;
+  for (const ExportId& id : ids) urls.push_back(id.get_record_url(results_url));
+  HANDOFF_ASSIGN_OR_RETURN(const Url location, parse_url(results_url));
+  if (location.scheme == UrlScheme::kS3) return storage.remove_objects(urls);
+  return run_until_error(urls.size(), kSmallRequestConcurrency,
+                         [&](size_t index) { return storage.remove_upload(urls[index]); });
+}
+
+}  // namespace handoff

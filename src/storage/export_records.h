@@ -1,0 +1,51 @@
+// The epochs, intents and receipts below RESULTS/.handoff/, which docs/formats.md describes. Every `results_url` here
+// ends with a slash.
+#pragma once
+
+#include <compare>
+
+#include "storage/receipt.pb.h"
+#include "storage/storage.h"
+
+namespace handoff {
+
+inline constexpr uint32_t kExportFormatVersion = 1;
+inline constexpr std::string_view kBundleDirectory = ".handoff/receipts/";
+
+// Identifies an export and its record. Among those of one task, the greater one wins.
+struct ExportId {
+  std::string task_hash;
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
+
+  static ExportId from_task(std::string_view task_name, uint64_t epoch, uint64_t sequence);
+  std::string get_record_url(std::string_view results_url) const;
+  auto operator<=>(const ExportId&) const = default;
+};
+
+struct StoredRecord {
+  ExportId id;
+  pb::ExportRecord record;  // Has neither kind if it was removed.
+};
+
+std::string get_manifest_url(std::string_view results_url, uint64_t epoch);
+// In ascending order.
+absl::StatusOr<std::vector<uint64_t>> list_manifest_epochs(Storage& storage, std::string_view results_url);
+
+// Returns the exports of the tasks whose hashes start with `hash_prefix`, which may be a whole hash.
+absl::StatusOr<std::vector<ExportId>> list_exports(Storage& storage, std::string_view results_url,
+                                                   std::string_view hash_prefix);
+
+// Concurrently reads the records that have no kind yet. An unknown format is kUnimplemented.
+absl::Status read_records(Storage& storage, std::string_view results_url, std::span<StoredRecord> records);
+
+// Aborts the exports of those `records` that are intents, so that they change no result after the return. In S3 that
+// includes a wait of `lease_us`, because a server may acknowledge an abort while it completes the upload. Then reads
+// those records again, because an export may have finished first.
+absl::Status abort_intents(Storage& storage, std::string_view results_url, std::span<StoredRecord> records,
+                           TimeUs lease_us);
+
+// Also removes the directories that become empty.
+absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids);
+
+}  // namespace handoff

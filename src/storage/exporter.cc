@@ -1,0 +1,122 @@
+#include "storage/exporter.h"
+
+#include "base/check.h"
+#include "storage/deadline_scope.h"
+#include "storage/staged_export.h"
+#include "storage/storage_errors.h"
+
+namespace handoff {
+namespace {
+
+class ExportProcedure {
+ public:
+  ExportProcedure(ExportContext context, bool is_s3)
+      : context_(std::move(context)),
+        is_s3_(is_s3),
+        staged_export_(is_s3 ? make_s3_export(context_) : make_file_export(context_)) {
+    intent_.set_backup_name(fmt::format("{:016x}", hash_bytes(context_.order.receipt().job_token()).low));
+  }
+
+  // An export writes its intent before it lists the others, and so does a submit with its epoch. Of two that race, at
+  // least one therefore sees the other.
+  absl::StatusOr<pb::ExportReceipt> run_steps() {
+    HANDOFF_RETURN_IF_ERROR(staged_export_->start_uploads(&intent_));
+    pb::ExportRecord record;
+    *record.mutable_intent() = intent_;
+    HANDOFF_RETURN_IF_ERROR(write_record(&record));
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> aborted_ids, abort_predecessors());
+    HANDOFF_RETURN_IF_ERROR(staged_export_->write_contents());
+    may_have_published_ = true;
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> versions, staged_export_->publish_results());
+    *record.mutable_receipt() = make_receipt(versions);
+    HANDOFF_RETURN_IF_ERROR(write_record(&record));
+    // They would make the next submit wait for a lease.
+    remove_records(context_.storage, context_.results_url, aborted_ids).IgnoreError();
+    return record.receipt();
+  }
+
+  // Returns the error to report for `status`.
+  absl::Status handle_failure(absl::Status status) {
+    // A successor removes this export's files, which can fail any step. But a rule of the bucket or a restart of its
+    // server may abort uploads too.
+    if (absl::IsAborted(status) || absl::IsPermissionDenied(status)) {
+      if (absl::IsAborted(status)) status = replace_code(status, absl::StatusCode::kUnavailable);
+      if (absl::Status fence_status = context_.check_fence().status(); absl::IsAborted(fence_status))
+        status = std::move(fence_status);
+    }
+    const DeadlineScope cleanup(kCleanupTimeoutUs);
+    const absl::Status abort_status = is_s3_ ? abort_s3_export(context_.storage, context_.results_url, intent_)
+                                             : abort_file_export(context_.results_url, context_.id, intent_);
+    // Once a result may have changed, the intent must keep fencing the lower exports.
+    if (abort_status.ok() && !may_have_published_)
+      remove_records(context_.storage, context_.results_url, {&context_.id, 1}).IgnoreError();
+    return status;
+  }
+
+ private:
+  absl::Status write_record(pb::ExportRecord* record) const {
+    record->set_format_version(kExportFormatVersion);
+    return context_.storage.write_object(context_.id.get_record_url(context_.results_url), record->SerializeAsString());
+  }
+
+  // Returns the exports that it has aborted.
+  absl::StatusOr<std::vector<ExportId>> abort_predecessors() {
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> lower_ids, context_.check_fence());
+    std::vector<StoredRecord> records;
+    for (const ExportId& id : lower_ids) records.push_back({id});
+    HANDOFF_RETURN_IF_ERROR(read_records(context_.storage, context_.results_url, records));
+    HANDOFF_RETURN_IF_ERROR(abort_intents(context_.storage, context_.results_url, records, context_.lease_us));
+    std::vector<ExportId> aborted_ids;
+    for (const auto& [id, record] : records) {
+      if (record.has_intent()) aborted_ids.push_back(id);
+      if (id.epoch != context_.id.epoch) continue;
+      for (const pb::ExportReceipt::Result& result : record.receipt().results())
+        context_.own_versions.emplace(result.path(), result.version());
+    }
+    return aborted_ids;
+  }
+
+  pb::ExportReceipt make_receipt(const std::vector<std::string>& versions) const {
+    const pb::ExportResults& order = context_.order;
+    pb::ExportReceipt receipt;
+    *receipt.mutable_commit() = order.receipt();
+    receipt.set_epoch(order.epoch());
+    receipt.set_sequence(order.sequence());
+    receipt.set_task_name(order.task_name());
+    for (int index = 0; index < order.results_size(); ++index) {
+      pb::ExportReceipt::Result& result = *receipt.add_results();
+      result.set_path(order.results(index).path());
+      *result.mutable_content() = order.results(index).content();
+      result.set_attempt(order.results(index).id().attempt());
+      result.set_version(versions[index]);
+    }
+    return receipt;
+  }
+
+  ExportContext context_;
+  const bool is_s3_;
+  const std::unique_ptr<StagedExport> staged_export_;
+  pb::ExportIntent intent_;
+  bool may_have_published_ = false;
+};
+
+}  // namespace
+
+absl::Status Exporter::export_results(const pb::ExportResults& order, std::span<const int> descriptors,
+                                      TimeUs lease_us) {
+  HANDOFF_CHECK(std::ssize(descriptors) == order.results_size(), "descriptor_count={} result_count={}",
+                descriptors.size(), order.results_size());
+  const std::string results_url = join_url(order.results_url(), "");
+  HANDOFF_ASSIGN_OR_RETURN(const Url location, parse_url(results_url));
+  if (location.is_http())
+    return make_storage_error(absl::StatusCode::kInvalidArgument, results_url, "results need an s3:// or file:// URL");
+  const ExportId id = ExportId::from_task(order.task_name(), order.epoch(), order.sequence());
+  ExportProcedure procedure({*storage_, order, descriptors, results_url, id, lease_us},
+                            location.scheme == UrlScheme::kS3);
+  const absl::StatusOr<pb::ExportReceipt> receipt = procedure.run_steps();
+  if (!receipt.ok()) return procedure.handle_failure(receipt.status());
+  bundler_.add_receipt(*storage_, results_url, *receipt);
+  return absl::OkStatus();
+}
+
+}  // namespace handoff

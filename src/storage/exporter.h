@@ -1,0 +1,31 @@
+// Writes results to a results URL. docs/storage.md describes the fencing, and docs/formats.md the layout.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "protocol/worker.pb.h"
+#include "storage/receipt_bundler.h"
+#include "storage/storage.h"
+
+namespace handoff {
+
+// A worker has one. Thread-safe. Errors and cancellation are as in storage.h.
+class Exporter {
+ public:
+  explicit Exporter(std::shared_ptr<Storage> storage) : storage_(std::move(storage)) {}
+
+  // Writes the results of `order`, and then its receipt. `descriptors` has the open replica of each result, which for a
+  // directory is its archive. Returns kAborted if a higher intent or epoch exists, and kDataLoss if a replica does not
+  // have its checksum. Waits for `lease_us` after it has aborted the S3 uploads of a lower intent.
+  //
+  // Whatever occupies a result's path is kept below .handoff/replaced/, unless it has the same bytes, this epoch has
+  // exported it, or the order discards it. An order must be executed at most once; a retry needs a higher sequence.
+  absl::Status export_results(const pb::ExportResults& order, std::span<const int> descriptors, TimeUs lease_us);
+
+ private:
+  const std::shared_ptr<Storage> storage_;
+  ReceiptBundler bundler_;
+};
+
+}  // namespace handoff

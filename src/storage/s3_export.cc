@@ -1,0 +1,197 @@
+// An export to an s3:// URL. Every object is a multipart upload, so the abort of those uploads is the fence.
+#include "storage/archive_index.h"
+#include "storage/deadline_scope.h"
+#include "storage/parallel_calls.h"
+#include "storage/result_version.h"
+#include "storage/s3_metadata.h"
+#include "storage/s3_upload.h"
+#include "storage/staged_export.h"
+#include "storage/storage_errors.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kRemovalBatchCount = 1000;
+
+HttpHeaders make_metadata(const ArchiveMember& member) {
+  HttpHeaders headers;
+  if (member.is_executable) headers[kExecutableHeader] = std::to_string(1);
+  if (!member.link_target.empty()) headers[kLinkHeader] = escape_url_text(member.link_target, "/");
+  return headers;
+}
+
+class S3Export final : public StagedExport {
+ public:
+  explicit S3Export(const ExportContext& context) : context_(context), client_(*context.storage.get_s3_client()) {}
+
+  absl::Status start_uploads(pb::ExportIntent* intent) override {
+    backup_name_ = intent->backup_name();
+    for (int index = 0; index < context_.order.results_size(); ++index) HANDOFF_RETURN_IF_ERROR(add_objects(index));
+    std::ranges::sort(objects_, {}, &Object::path);
+    const absl::Status status = run_until_error(objects_.size(), kSmallRequestConcurrency, [&](size_t index) {
+      Object& object = objects_[index];
+      HANDOFF_ASSIGN_OR_RETURN(object.upload,
+                               S3Upload::start(client_, get_url(object.path), make_metadata(object.member)));
+      return absl::OkStatus();
+    });
+    for (const Object& object : objects_) {
+      if (!object.upload) continue;
+      pb::ExportIntent::Upload& upload = *intent->add_uploads();
+      upload.set_path(object.path);
+      upload.set_upload_id(object.upload->get_id());
+    }
+    return status;
+  }
+
+  absl::Status write_contents() override {
+    return run_until_error(objects_.size(), kConcurrentFileCount, [&](size_t index) {
+      Object& object = objects_[index];
+      UploadReader reader(get_url(object.path), object.descriptor, object.member.digest, object.member.offset);
+      return object.upload->upload_parts(reader);
+    });
+  }
+
+  absl::StatusOr<std::vector<std::string>> publish_results() override {
+    HANDOFF_RETURN_IF_ERROR(run_until_error(context_.order.results_size(), kConcurrentFileCount, [&](size_t index) {
+      return clear_path(context_.order.results(index).path());
+    }));
+    std::vector<ObjectInfo> entries(objects_.size());
+    HANDOFF_RETURN_IF_ERROR(run_until_error(objects_.size(), kSmallRequestConcurrency, [&](size_t index) {
+      HANDOFF_ASSIGN_OR_RETURN(entries[index], objects_[index].upload->complete_upload());
+      entries[index].name = objects_[index].path;
+      return absl::OkStatus();
+    }));
+    std::vector<std::string> versions;
+    for (const pb::ExportResults::Result& result : context_.order.results())
+      versions.push_back(compute_version(entries, result.path()));
+    return versions;
+  }
+
+ private:
+  struct Object {
+    std::string path;  // Relative to the results URL.
+    int descriptor = -1;
+    ArchiveMember member;
+    std::optional<S3Upload> upload;
+  };
+
+  std::string get_url(std::string_view path) const { return join_url(context_.results_url, path); }
+
+  const Object* find_object(const std::string& path) const {
+    const auto object = std::ranges::lower_bound(objects_, path, {}, &Object::path);
+    return object != objects_.end() && object->path == path ? &*object : nullptr;
+  }
+
+  // Returns the version of the file or directory at `path` in the sorted `entries`, or nothing if they have both.
+  static std::string compute_version(std::span<const ObjectInfo> entries, const std::string& path) {
+    const std::span<const ObjectInfo> files = select_directory(entries, path + '/');
+    const auto file = std::ranges::lower_bound(entries, path, {}, &ObjectInfo::name);
+    if (file == entries.end() || file->name != path) return describe_directory_result(files, path.size() + 1).version;
+    return files.empty() ? describe_file_result(*file).version : "";
+  }
+
+  absl::Status add_objects(size_t result_index) {
+    const pb::ExportResults::Result& result = context_.order.results(result_index);
+    const int descriptor = context_.descriptors[result_index];
+    if (!result.content().is_directory()) {
+      objects_.push_back({result.path(), descriptor, {.digest = context_.get_digest(result_index)}});
+      return absl::OkStatus();
+    }
+    HANDOFF_RETURN_IF_ERROR(context_.verify_replica(result_index));
+    absl::StatusOr<std::vector<ArchiveMember>> members = index_archive(descriptor);
+    if (!members.ok()) return add_url(members.status(), get_url(result.path()));
+    for (ArchiveMember& member : *members) {
+      std::filesystem::path path = std::filesystem::path(result.path()) / member.name;
+      if (member.is_directory) path /= kEmptyDirectoryMarker;
+      objects_.push_back({path, descriptor, std::move(member)});
+    }
+    return absl::OkStatus();
+  }
+
+  // Returns the object at `path` and those below it. Their names are relative to the results URL.
+  absl::StatusOr<std::vector<ObjectInfo>> list_occupants(const std::string& path) const {
+    HANDOFF_ASSIGN_OR_RETURN(std::vector<ObjectInfo> siblings,
+                             context_.storage.list_objects(get_url(path), {.is_recursive = false}));
+    std::vector<ObjectInfo> occupants;
+    for (ObjectInfo& sibling : siblings) {
+      sibling.name.insert(0, path, 0, path.rfind('/') + 1);
+      if (sibling.name == path) occupants.push_back(sibling);
+      if (sibling.name != path + '/') continue;
+      HANDOFF_ASSIGN_OR_RETURN(std::vector<ObjectInfo> entries, context_.storage.list_objects(get_url(sibling.name)));
+      for (ObjectInfo& entry : entries) {
+        entry.name.insert(0, sibling.name);
+        if (!entry.is_directory) occupants.push_back(std::move(entry));
+      }
+    }
+    return occupants;
+  }
+
+  // Only copies, because a completion replaces the object atomically, and a deletion could hit a successor's object.
+  absl::Status back_up_object(const ObjectInfo& occupant) const {
+    if (const Object* object = find_object(occupant.name);
+        object != nullptr && object->member.digest.size_bytes == occupant.size_bytes) {
+      HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest,
+                               hash_stored_result(context_.storage, context_.results_url, {occupant.name}));
+      if (digest == object->member.digest) return absl::OkStatus();
+    }
+    HANDOFF_ASSIGN_OR_RETURN(const std::string backup_url,
+                             choose_backup_url(context_.storage, context_.results_url, backup_name_, occupant.name));
+    return copy_object(client_, get_url(occupant.name), occupant, backup_url);
+  }
+
+  // No abort stops a deletion. A successor waits for one lease, so each batch follows a check within half of that.
+  absl::Status remove_surplus_objects(std::span<const std::string> urls) const {
+    for (size_t index = 0; index < urls.size(); index += kRemovalBatchCount) {
+      const TimeUs deadline_us = get_time_us() + context_.lease_us / 2;
+      HANDOFF_RETURN_IF_ERROR(context_.check_fence().status());
+      const TimeUs remaining_us = deadline_us - get_time_us();
+      const DeadlineScope scope(remaining_us);
+      const absl::Status status =
+          remaining_us <= 0
+              ? absl::CancelledError()
+              : context_.storage.remove_objects(urls.subspan(index, std::min(kRemovalBatchCount, urls.size() - index)));
+      if (absl::IsCancelled(status))
+        return make_storage_error(absl::StatusCode::kUnavailable, urls[index], "its removal has exceeded half a lease");
+      HANDOFF_RETURN_IF_ERROR(status);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status clear_path(const std::string& path) const {
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> occupants, list_occupants(path));
+    if (!context_.order.discards_replaced() &&
+        !context_.own_versions.contains({path, compute_version(occupants, path)})) {
+      const absl::Status status = run_until_error(occupants.size(), kConcurrentFileCount,
+                                                  [&](size_t index) { return back_up_object(occupants[index]); });
+      // A user or a successor has changed an occupant.
+      if (absl::IsNotFound(status) || absl::IsFailedPrecondition(status))
+        return replace_code(status, absl::StatusCode::kAborted);
+      HANDOFF_RETURN_IF_ERROR(status);
+    }
+    std::vector<std::string> surplus_urls;
+    for (const ObjectInfo& occupant : occupants) {
+      if (find_object(occupant.name) == nullptr) surplus_urls.push_back(get_url(occupant.name));
+    }
+    return remove_surplus_objects(surplus_urls);
+  }
+
+  const ExportContext& context_;
+  S3Client& client_;
+  std::string backup_name_;
+  std::vector<Object> objects_;  // Sorted by path.
+};
+
+}  // namespace
+
+std::unique_ptr<StagedExport> make_s3_export(const ExportContext& context) {
+  return std::make_unique<S3Export>(context);
+}
+
+absl::Status abort_s3_export(Storage& storage, std::string_view results_url, const pb::ExportIntent& intent) {
+  return run_until_error(intent.uploads_size(), kSmallRequestConcurrency, [&](size_t index) {
+    const pb::ExportIntent::Upload& upload = intent.uploads(index);
+    return abort_upload(*storage.get_s3_client(), join_url(results_url, upload.path()), upload.upload_id());
+  });
+}
+
+}  // namespace handoff

@@ -1,0 +1,52 @@
+// The steps of an export that differ between file:// and S3. Every `results_url` here ends with a slash.
+#pragma once
+
+#include <set>
+
+#include "protocol/worker.pb.h"
+#include "storage/export_records.h"
+
+namespace handoff {
+
+struct ExportContext {
+  Storage& storage;
+  const pb::ExportResults& order;
+  std::span<const int> descriptors;
+  std::string results_url;
+  ExportId id;
+  TimeUs lease_us = 0;
+  // The path and the version of each result that this job has exported before.
+  std::set<std::pair<std::string, std::string>> own_versions;
+
+  FileDigest get_digest(size_t result_index) const;
+  // Returns kDataLoss unless the replica has its digest. Leaves its descriptor at offset 0.
+  absl::Status verify_replica(size_t result_index) const;
+  // Returns kAborted if a higher export or epoch exists, and otherwise the lower exports of the task.
+  absl::StatusOr<std::vector<ExportId>> check_fence() const;
+};
+
+// After abort_file_export or abort_s3_export has returned for its intent, no method changes a result.
+class StagedExport {
+ public:
+  virtual ~StagedExport() = default;
+
+  // Creates what can be aborted, and adds it to `intent`, also if it fails midway. Writes no result's bytes.
+  virtual absl::Status start_uploads(pb::ExportIntent* intent) = 0;
+  // Writes the bytes where no reader sees them.
+  virtual absl::Status write_contents() = 0;
+  // Moves aside what occupies the paths, makes the results visible and durable, and returns their versions.
+  virtual absl::StatusOr<std::vector<std::string>> publish_results() = 0;
+};
+
+// `context` must outlive the result.
+std::unique_ptr<StagedExport> make_file_export(const ExportContext& context);
+std::unique_ptr<StagedExport> make_s3_export(const ExportContext& context);
+
+absl::Status abort_file_export(std::string_view results_url, const ExportId& id, const pb::ExportIntent& intent);
+absl::Status abort_s3_export(Storage& storage, std::string_view results_url, const pb::ExportIntent& intent);
+
+// Returns the first free URL of .handoff/replaced/NAME/PATH, .handoff/replaced/NAME.1/PATH and so on.
+absl::StatusOr<std::string> choose_backup_url(Storage& storage, std::string_view results_url, std::string_view name,
+                                              std::string_view path);
+
+}  // namespace handoff

@@ -1,0 +1,174 @@
+// Superseded exports that are paused at any step, or race with their successor.
+#include <future>
+#include <random>
+
+#include "base/sleep.h"
+#include "export_fixture.h"
+#include "storage/parallel_calls.h"
+
+namespace {
+
+// Runs before each rename of this thread. See CMakeLists.txt.
+thread_local std::function<void()> before_rename;
+
+}  // namespace
+
+extern "C" int __real_rename(const char* source, const char* target);
+extern "C" int __wrap_rename(const char* source, const char* target) {
+  if (before_rename) before_rename();
+  return __real_rename(source, target);
+}
+
+namespace handoff {
+namespace {
+
+using testing::AnyOf;
+using testing::Contains;
+
+class FencingTest : public ExportFixture {
+ protected:
+  // Runs `run_successor` while the export of `source` is paused before its request or rename with `step_index`. Returns
+  // false if it has fewer steps.
+  bool interrupt_export(const ExportCase& source, int step_index, const std::function<void()>& run_successor) {
+    bool was_paused = false;
+    absl::Status status;
+    if (is_s3()) {
+      set_faults(fmt::format(R"([{{"action": "delay", "count": {}}}, {{"action": "hold"}}])", step_index));
+      take_requests();
+      StorageConfig config = config_;
+      config.default_bucket.endpoint = server_.proxy_url;
+      std::future<absl::Status> result = std::async(std::launch::async, [&] {
+        return Exporter(make_storage(config))
+            .export_results(make_order(source), std::array{make_file(source.contents).get()}, lease_us_);
+      });
+      for (int count = 0; !was_paused && result.wait_for(std::chrono::milliseconds(2)) != std::future_status::ready;)
+        was_paused = (count += take_requests().size()) > step_index;
+      if (was_paused) run_successor();
+      set_faults("[]");
+      status = result.get();
+    } else {
+      before_rename = [&, count = 0]() mutable {
+        if (count++ != step_index) return;
+        was_paused = true;
+        std::jthread{run_successor};
+      };
+      status = export_result(source);
+      before_rename = nullptr;
+    }
+    EXPECT_THAT(status, AnyOf(HasCode(absl::StatusCode::kOk), HasCode(absl::StatusCode::kAborted)));
+    return was_paused;
+  }
+
+  // Whichever receipt has the current version must describe the current bytes.
+  void check_receipts(const ResultPath& result) const {
+    const std::string version = read_version(result);
+    for (const pb::ExportReceipt& receipt : get_value(get_location().read_receipts())) {
+      if (receipt.results(0).version() != version) continue;
+      EXPECT_EQ(get_value(get_location().hash_result(result)).checksum.low,
+                receipt.results(0).content().checksum_low());
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Backends, FencingTest, testing::Values("file", "minio", "seaweedfs"), get_backend_name);
+
+TEST_P(FencingTest, PausedExportNeverReplacesItsSuccessor) {
+  // The successor starts only once the export is blocked, so no completion races with its abort.
+  lease_us_ = 0;
+  const std::string root_url = url_;
+  // In S3, the export of a directory does not differ before it deletes surplus keys, which the next test covers.
+  for (const bool is_directory : is_s3() ? std::vector{false} : std::vector{false, true}) {
+    const std::string newer = is_directory ? pack_files({"newer"}) : "newer";
+    const std::string older = is_directory ? pack_files({"older"}) : "older";
+    int step_index = 0;
+    for (;; ++step_index) {
+      SCOPED_TRACE(step_index);
+      url_ = fmt::format("{}{}-{}/", root_url, is_directory, step_index);
+      ASSERT_OK(storage_->write_object(url_ + "task/out", "edited"));
+      if (!interrupt_export({.contents = older, .is_directory = is_directory}, step_index, [&] {
+            EXPECT_OK(export_result({.sequence = 2, .contents = newer, .is_directory = is_directory}));
+          }))
+        break;
+      EXPECT_EQ(get_value(get_location().hash_result({"task/out", is_directory})).checksum, hash_bytes(newer));
+      EXPECT_EQ(get_value(get_location().read_receipts()).back().results(0).version(),
+                read_version({"task/out", is_directory}));
+      EXPECT_THAT(read_backups(), Contains("edited"));
+      check_receipts({"task/out", is_directory});
+      EXPECT_EQ(count_incomplete_uploads(), 0);
+    }
+    EXPECT_GE(step_index, 5);
+  }
+}
+
+TEST_P(FencingTest, PausedExportChangesNothingAfterASubmit) {
+  const std::string root_url = url_;
+  int step_index = 0;
+  for (;; ++step_index) {
+    SCOPED_TRACE(step_index);
+    url_ = fmt::format("{}{}/", root_url, step_index);
+    std::string version;
+    if (!interrupt_export({.contents = "older"}, step_index, [&] {
+          EXPECT_OK(get_location().create_epoch(2, ""));
+          EXPECT_OK(get_location().abort_lower_exports(2, 0).status());
+          EXPECT_OK(get_location().remove_receipts(2));
+          version = read_version({"task/out"});
+        }))
+      break;
+    EXPECT_EQ(read_version({"task/out"}), version);
+    EXPECT_EQ(count_incomplete_uploads(), 0);
+  }
+  EXPECT_GE(step_index, 3);
+}
+
+// The highest export writes the bytes that the key has at first. Their ETag thus stays valid, which defeats If-Match.
+// HANDOFF_RACE_TRIALS and HANDOFF_RACE_LEASE_MS repeat the measurements of journal/export-fencing.md.
+TEST_P(FencingTest, HighestOfRacingExportsWins) {
+  const auto get_setting = [](const char* name, int value) {
+    return std::getenv(name) ? std::stoi(std::getenv(name)) : value;
+  };
+  lease_us_ = get_setting("HANDOFF_RACE_LEASE_MS", 1000) * kMillisecond;
+  if (is_s3()) {
+    use_proxy();
+    set_faults(R"([{"action": "delay", "probability": 0.4, "seconds": 0.04}])");
+  }
+  run_in_parallel(get_setting("HANDOFF_RACE_TRIALS", 24), 12, [&](size_t trial) {
+    const std::string task_name = std::to_string(trial);
+    ASSERT_OK(export_result({.task_name = task_name, .sequence = 0, .contents = "B"}));
+    run_in_parallel(3, 3, [&](size_t index) {
+      std::minstd_rand random(1 + trial * 3 + index);
+      random.discard(3);
+      before_rename = [&] { sleep_unless_stopped({}, random() % 2 * (random() % (10 * kMillisecond))); };
+      sleep_unless_stopped({}, random() % ((is_s3() ? 100 : 10) * kMillisecond));
+      const absl::Status status =
+          export_result({.task_name = task_name, .sequence = index + 1, .contents = {"ACB"[index]}});
+      before_rename = nullptr;
+      if (index == 2 || !absl::IsAborted(status)) {
+        EXPECT_OK(status) << "trial=" << trial << " index=" << index;
+      }
+    });
+    EXPECT_EQ(get_value(storage_->read_object(url_ + task_name + "/out")), "B") << "trial=" << trial;
+  });
+}
+
+using S3FencingTest = FencingTest;
+INSTANTIATE_TEST_SUITE_P(Backends, S3FencingTest, testing::Values("minio"), get_backend_name);
+
+TEST_P(S3FencingTest, PausedExportDeletesNoKeyOfItsSuccessor) {
+  lease_us_ = 2 * kSecond;
+  const std::string newer = pack_files({"a", "b"});
+  ASSERT_OK(export_result({.sequence = 1, .contents = newer, .is_directory = true}));
+  // Its eighth request lists the keys, of which `b` is surplus.
+  ASSERT_TRUE(interrupt_export({.sequence = 2, .contents = pack_files({"a"}), .is_directory = true}, 7, [&] {
+    EXPECT_OK(export_result({.sequence = 3, .contents = newer, .is_directory = true}));
+  }));
+  EXPECT_EQ(get_value(get_location().hash_result({"task/out", true})).checksum, hash_bytes(newer));
+}
+
+TEST_P(S3FencingTest, UploadThatVanishesWithoutASuccessorIsAnOutage) {
+  use_proxy();
+  set_faults(R"([{"action": "error", "pattern": "partNumber", "status": 404, "code": "NoSuchUpload", "count": 1}])");
+  EXPECT_CODE(export_result({}), kUnavailable);
+  EXPECT_OK(export_result({.sequence = 2}));
+}
+
+}  // namespace
+}  // namespace handoff
