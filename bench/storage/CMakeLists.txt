@@ -1,0 +1,2 @@
+add_executable(storage_bench main.cc)
+target_link_libraries(storage_bench PRIVATE handoff_storage)
