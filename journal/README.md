@@ -36,6 +36,7 @@ describes the present.
 | [graph-format](graph-format.md) | The stored form of a job's graph |
 | [location-tracking](location-tracking.md) | Knowing each object's holders through restarts |
 | [reference-counting](reference-counting.md) | Deleting an object as soon as nothing needs it |
+| [stored-copies](stored-copies.md) | Replicas at a URL, their cleanup, and exports in place of a collector |
 | [rollback](rollback.md) | Reruns that change bytes |
 | [heartbeats](heartbeats.md) | Keeping leases while the scheduler is saturated |
 

@@ -37,6 +37,7 @@ void send_export(State& state, Job& job, TaskIndex task, WorkerEntry& worker, st
   // Any record in the batch makes the turn journal its final totals.
   if (!state.outbox.has_records()) record_changed_totals(state);
   message.set_task_name(job.graph->get_task_name(task));
+  message.set_discards_replaced(job.graph->discards_replaced());
   for (const ObjectIndex object : results) {
     pb::ExportResults::Result& result = *message.add_results();
     to_proto(ObjectId{job.get_id(), object, worker.replicas.at(job.get_key(object)).attempt}, result.mutable_id());

@@ -1,0 +1,67 @@
+# Stored copies and exports in the scheduler
+
+## Problem
+
+Up to 0.5.0, only a client's results directory could hold durable data, and the scheduler never read from it. On real processes:
+
+- With the client gone, 12 tasks ran 24 times over two Slurm allocations, and nothing was delivered.
+- After all workers were replaced, all 16 samples were aligned again, although their CRAM and gVCF files had been delivered.
+- A job that outlasted its allocations started from zero in each.
+- An output of `rerun = "never"` had no safe location when every worker was ephemeral.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Write every output to the storage | Simple, but it gives up the product's premise: a worker reaches an object store at a fraction of its link rate, and users pay per request |
+| Model the storage as one more worker | The policy would need no change. But leases, capacity, health and admission would each need an exception for it |
+| The core downloads a stored object to some worker, and the policy moves it from there | It crosses the network twice, and fills disks with objects that no task is ready to read |
+| **A journaled replica that is one more source for a download** | Chosen. Availability, retention and booking each ask one more question of the job, and the policy chooses the worker |
+
+## Decisions
+
+**Every order has its own URL.** The first design reused one URL for all tries of an object, to leave less garbage. But a delete
+that is delayed could then remove a later copy, and a worker could not delete what a cancelled order had written, because
+another worker might have succeeded at that URL. With the worker, its journaled session epoch and the order's id in the key, every
+late write and late delete is harmless. So the journal needs only complete copies, and one record per job for its prefix.
+
+**A prefix goes after its last writer.** The scheduler waits for each order's answer, or for its worker to reconnect or be lost. A
+machine that was paused can still finish a write after its lease, so a returning worker that names the ended job causes another delete.
+
+**A loss needs a second worker.** A worker without the mount of a `file://` store, or with faulty memory, reports the same as a real
+loss, and the stored copy may be the only one. A checksum mismatch of a download that a peer had started counts for nothing: two
+workers that had the same corrupt source would otherwise confirm each other.
+
+**Failures are kept per job, worker and kind of work.** One back-off per job would let a worker without credentials delay all the
+others, and a full store would delay exports. After two failures, the object goes to a worker that has not failed. In a general
+outage that costs one transfer per worker, because each then has a failure of its own.
+
+**One sequence per job fences exports.** A counter per task would add to every task row. The counter of the job is in its totals,
+which the same batch journals before the order is sent.
+
+**A receipt stops at ancestors that have one.** With the digests of all ancestors, a chain of n results would write n²/2 digests.
+
+**An exported result books no space between its consumers.** Otherwise admission would see a cohort's gVCF files as held until the
+joint call, and run the samples one at a time.
+
+**A drain skips peers that end with it.** Allocations that start together reach their time limits within seconds of each other. The first
+worker to drain would fill the others, which then have more to save in less time.
+
+## Measurements
+
+The simulator ran `bench/generate_workload.py compute --workers 8 --scale 2 --size-scale 1`: 1,346 tasks that write 41.5 GB. Each figure is one run.
+
+| Fleet of 8 workers | Without a store | With a store |
+|---|---|---|
+| Stable, 6 GiB disks | 86.8 s | 86.8 s, nothing spilled |
+| Allocations of 60 s that end together, 10 s apart, links of 300 MB/s | 315 tasks finished after 12 allocations | 168 s for a bound of 153 s, no rerun, 17.1 GB spilled |
+| The same with 120 s | 780 tasks finished after 12 allocations | 158 s for a bound of 145 s, no rerun, 14.0 GB spilled |
+| 500 MB disks | Fails for space | 675 s, 0.6 GB spilled |
+| 250 MB disks | Fails for space | 2,359 s, 15.9 GB spilled |
+
+A job that exceeds its disks finishes, but slowly: only a stall spills, and a stall starts one task at a time.
+
+## What failed
+
+- 17 of the first 600 simulated seeds with minimal disks never ended. A result of `rerun = "never"` had lost its last replica while
+  its task still waited for another output. The scheduler noted the need for a replica only for available objects, so the collector never got a holder.
