@@ -6,28 +6,64 @@
 #include "storage/url.h"
 
 namespace handoff {
+namespace {
 
-std::vector<absl::StatusOr<pb::VersionedSource>> read_import_sources(std::span<const std::string> urls,
-                                                                     const CompileOptions& options) {
-  std::vector<absl::StatusOr<pb::VersionedSource>> sources(urls.size(), pb::VersionedSource());
-  std::vector<std::string> unknown_urls;
-  std::vector<size_t> unknown_indexes;
+using Sources = std::vector<absl::StatusOr<pb::VersionedSource>>;
+
+void set_source(absl::StatusOr<pb::VersionedSource>& source, std::string version, uint64_t size_bytes) {
+  source.emplace().set_version(std::move(version));
+  source->set_size_bytes(size_bytes);
+}
+
+// Sets the elements of `sources` that lie in S3 directories with many of them, for which a listing takes a thousandth
+// of the requests. Leaves the others, and all after an error, because a user may lack the permission to list.
+void find_sources_in_listings(Storage& storage, std::span<const std::string> urls, Sources& sources) {
+  constexpr size_t kMinSourceCount = 256;
+  // The pages of a listing follow each other, so one with mostly other keys is slower than concurrent lookups.
+  constexpr size_t kMaxKeysPerSource = 4;
+  std::map<std::string_view, std::vector<size_t>> indexes_by_directory;
   for (size_t index = 0; index < urls.size(); ++index) {
-    if (const auto known = options.known_contents.find(urls[index]); known != options.known_contents.end()) {
-      sources[index]->set_version(format_checksum(known->second.checksum));
-      sources[index]->set_size_bytes(known->second.size_bytes);
-      sources[index]->set_is_directory(known->second.is_directory);
-    } else {
-      unknown_urls.push_back(urls[index]);
-      unknown_indexes.push_back(index);
+    const std::string_view url = urls[index];
+    if (!sources[index].ok() && url.starts_with("s3://") && !url.ends_with('/'))
+      indexes_by_directory[url.substr(0, url.rfind('/') + 1)].push_back(index);
+  }
+  for (const auto& [directory, indexes] : indexes_by_directory) {
+    if (indexes.size() < kMinSourceCount) continue;
+    const absl::StatusOr<std::vector<ObjectInfo>> entries =
+        storage.list_objects(directory, {.is_recursive = false, .max_count = kMaxKeysPerSource * indexes.size()});
+    if (absl::IsUnavailable(entries.status())) reject_job("{}", get_message(entries.status()));
+    if (!entries.ok()) continue;
+    for (const size_t index : indexes) {
+      const std::string name = urls[index].substr(directory.size());
+      const auto entry = std::ranges::lower_bound(*entries, name, {}, &ObjectInfo::name);
+      if (entry != entries->end() && entry->name == name) set_source(sources[index], entry->version, entry->size_bytes);
     }
   }
-  if (unknown_urls.empty()) return sources;
+}
+
+}  // namespace
+
+Sources read_import_sources(std::span<const std::string> urls, const CompileOptions& options) {
+  Sources sources(urls.size(), absl::UnknownError("the source has not been looked up"));
+  for (size_t index = 0; index < urls.size(); ++index) {
+    const auto known = options.known_contents.find(urls[index]);
+    if (known == options.known_contents.end()) continue;
+    set_source(sources[index], format_checksum(known->second.checksum), known->second.size_bytes);
+    sources[index]->set_is_directory(known->second.is_directory);
+  }
   absl::StatusOr<StorageConfig> config = load_storage_config("");
   if (!config.ok()) reject_job("{}", get_message(config.status()));
-  auto read_sources = read_versions_for_submit(*make_storage(*std::move(config)), unknown_urls);
-  for (size_t offset = 0; offset < unknown_urls.size(); ++offset)
-    sources[unknown_indexes[offset]] = std::move(read_sources[offset]);
+  const std::shared_ptr<Storage> storage = make_storage(*std::move(config));
+  find_sources_in_listings(*storage, urls, sources);
+  std::vector<std::string> remaining_urls;
+  for (size_t index = 0; index < urls.size(); ++index) {
+    if (!sources[index].ok()) remaining_urls.push_back(urls[index]);
+  }
+  Sources remaining_sources = read_versions_for_submit(*storage, remaining_urls);
+  auto next_source = remaining_sources.begin();
+  for (absl::StatusOr<pb::VersionedSource>& source : sources) {
+    if (!source.ok()) source = std::move(*next_source++);
+  }
   return sources;
 }
 

@@ -6,6 +6,8 @@ namespace handoff::policy {
 namespace {
 
 constexpr uint64_t kWaveCount = 2;
+// The others are being synced or reported, which takes longer than the download of a small object.
+constexpr uint32_t kMaxAssignedImportCount = 4 * kMaxRunningImportCount;
 
 // Returns the pending reader of the import `task` that is first in the serial order, or kNone.
 TaskIndex find_first_reader(PolicyState& state, const Job& job, TaskIndex task) {
@@ -49,7 +51,7 @@ std::vector<ImportPacer::Reader>& ImportPacer::get_waiting_readers(WorkerIndex w
 
 bool ImportPacer::should_start_import(const JobState& job, TaskIndex task, const WorkerEntry& worker) {
   const auto is_import = [](const auto& entry) { return entry.second.slot_count == 0; };
-  if (std::ranges::count_if(worker.attempts, is_import) >= kMaxRunningImportCount) return false;
+  if (std::ranges::count_if(worker.attempts, is_import) >= kMaxAssignedImportCount) return false;
   if (is_hot_import(job.job, task)) return true;
   const TaskIndex own_reader = find_first_reader(state_, job.job, task);
   uint64_t waiting_slots = 0;
