@@ -63,7 +63,17 @@ void OrderHost::apply_effect(const DeleteStored& effect) {
 }
 
 void OrderHost::apply_effect(const ExportResults& effect) {
-  start_order(effect.order, write_threads_, [] { return absl::UnimplementedError("no client requests exports yet"); });
+  start_order(effect.order, write_threads_, [this, effect]() -> absl::Status {
+    const pb::ExportResults& request = *effect.request;
+    std::vector<FileDescriptor> files;
+    std::vector<int> descriptors;
+    for (int index = 0; index < request.results_size(); ++index) {
+      const std::string url = join_url(request.results_url(), request.results(index).path());
+      HANDOFF_ASSIGN_OR_RETURN(files.emplace_back(), open_source(effect.replicas[index], url));
+      descriptors.push_back(files.back().get());
+    }
+    return exporter_.export_results(request, descriptors, effect.lease_us);
+  });
 }
 
 void OrderHost::apply_effect(const CancelOrder& effect) {

@@ -6,6 +6,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/storage_threads.h"
+#include "storage/exporter.h"
 #include "storage/storage.h"
 #include "store/replica_store.h"
 #include "worker/effects.h"
@@ -34,6 +35,7 @@ class OrderHost {
   EventLoop& loop_;
   ReplicaStore& store_;
   const std::shared_ptr<Storage> storage_;
+  Exporter exporter_{storage_};
   std::map<OrderKey, std::stop_source> stop_sources_;
   StorageThreads write_threads_{kMaxWriteCount};
   StorageThreads delete_threads_{kMaxDeleteCount};  // A delete must not wait for long uploads.
