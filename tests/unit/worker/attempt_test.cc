@@ -1,3 +1,4 @@
+#include "protocol/imports.h"
 #include "worker_fixture.h"
 
 namespace handoff::worker {
@@ -276,6 +277,18 @@ TEST_F(AttemptTest, ScanDeletesOrphansAndVerifiesMissingReplicas) {
   EXPECT_TRUE(last_frame_.messages(0).digest_result().matches());
   // Object 101 is an output of the running attempt.
   EXPECT_EQ(post_event(DiskScanned{{{1, 9, 1}, {1, 101, 1}}}), (Lines{"VerifyReplica 4", "DeleteReplicas 9"}));
+}
+
+TEST_F(WorkerTest, RunsALimitedNumberOfImportsBesideBusyCpus) {
+  start_session();
+  start_task(1, "cpus: 2");
+  EXPECT_EQ(assign_task(2, "cpus: 2"), Lines{"PrepareAttempt 2"});
+  const std::string import_fields = "import_source { location: 's3://bucket/key' }";
+  const TaskIndex waiting_task = 3 + kMaxRunningImportCount;
+  for (TaskIndex task = 3; task < waiting_task; ++task) start_task(task, import_fields);
+  EXPECT_EQ(assign_task(waiting_task, import_fields), Lines{});
+  EXPECT_EQ(post_exit(3, pb::OUTCOME_SUCCEEDED),
+            (Lines{"CollectOutputs 3", fmt::format("PrepareAttempt {}", waiting_task)}));
 }
 
 }  // namespace
