@@ -55,6 +55,10 @@ absl::StatusOr<int> WorkerHost::run_until_exit() {
 
   disk_probe_ = start_disk_probe(loop_, resources_.directory.path / "probe");
   wait_for_signals();
+  if (resources_.follows_time_limit) {
+    time_limit_follower_.emplace(loop_.io_context, std::bind_front(&WorkerHost::handle_event, this));
+    HANDOFF_RETURN_IF_ERROR(time_limit_follower_->start());
+  }
   supervisor_socket_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code error) {
     if (!error) apply_effect(Exit{1, "the supervisor process has died"});
   });
@@ -79,8 +83,15 @@ void WorkerHost::wait_for_signals() {
   });
 }
 
+TimeUs WorkerHost::read_worker_time() {
+  const TimeUs now_us = get_time_us();
+  const TimeUs stopped_us = time_limit_follower_ ? time_limit_follower_->measure_stop(now_us, kMaxTimerDelayUs) : 0;
+  if (stopped_us > 0) worker_.handle_event(now_us, ProcessResumed{stopped_us});
+  return now_us;
+}
+
 void WorkerHost::handle_event(Event event) {
-  worker_.handle_event(get_time_us(), std::move(event));
+  worker_.handle_event(read_worker_time(), std::move(event));
   schedule_effects();
 }
 
@@ -91,7 +102,7 @@ void WorkerHost::schedule_effects() {
 
 void WorkerHost::apply_effects() {
   are_effects_scheduled_ = false;
-  const TimeUs now_us = get_time_us();
+  const TimeUs now_us = read_worker_time();
   std::vector<Effect> effects = worker_.take_effects(now_us);
   attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes(), worker_.get_releasing_disk_bytes());
   // The frame, which is last, reports the starts. It must leave before a command can kill this process.

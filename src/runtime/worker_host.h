@@ -12,6 +12,7 @@
 #include "net/connection.h"
 #include "runtime/attempt_host.h"
 #include "runtime/order_host.h"
+#include "runtime/time_limit_follower.h"
 #include "runtime/worker_main.h"
 #include "store/worker_directory.h"
 #include "worker/worker.h"
@@ -30,6 +31,7 @@ struct WorkerResources {
   DataPortOptions data_port_options;
   std::optional<Address> advertised_address;
   bool skip_sync = false;
+  bool follows_time_limit = false;
   uint64_t log_capacity_bytes = 0;
   FileDescriptor signals;  // A signalfd for SIGIO and the signals that start a drain.
   std::unique_ptr<Supervisor> supervisor;
@@ -47,6 +49,8 @@ class WorkerHost {
 
  private:
   void handle_event(Event event);
+  // Returns the time for a call of the state machine, after telling it of a stop of this process.
+  TimeUs read_worker_time();
   void schedule_effects();
   void apply_effects();
   void apply_effect(const Connect& effect);
@@ -74,6 +78,7 @@ class WorkerHost {
   std::string last_connection_error_;
   asio::posix::stream_descriptor signals_;
   asio::posix::stream_descriptor supervisor_socket_;
+  std::optional<TimeLimitFollower> time_limit_follower_;
   asio::steady_timer timer_;
   TimeUs timer_deadline_us_ = kNever;
   bool are_effects_scheduled_ = false;

@@ -111,7 +111,10 @@ void finish_exit(const WorkerResources& resources, bool are_tasks_gone) {
 }
 
 absl::StatusOr<int> host_worker(const WorkerOptions& options) {
-  WorkerResources resources{.skip_sync = options.skip_sync};
+  if (options.follows_time_limit && options.time_limit_us == 0) {
+    return absl::InvalidArgumentError("--follow-time-limit needs a --time-limit, which holds until the first line");
+  }
+  WorkerResources resources{.skip_sync = options.skip_sync, .follows_time_limit = options.follows_time_limit};
   HANDOFF_ASSIGN_OR_RETURN(resources.access, read_access_file(options.access_path));
   HANDOFF_ASSIGN_OR_RETURN(StorageConfig storage_config, load_storage_config(""));
   storage_config.retry_timeout_us = kStorageRetryTimeoutUs;

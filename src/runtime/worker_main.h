@@ -24,6 +24,7 @@ struct WorkerOptions {
   std::string advertise_address;       // Empty: see choose_data_addresses.
   TimeUs idle_timeout_us = 0;          // 0: none.
   TimeUs time_limit_us = 0;            // 0: none.
+  bool follows_time_limit = false;     // Lines on stdin move the time limit. Requires time_limit_us > 0.
   TimeUs drain_timeout_us = 60 * kSecond;
   bool is_ephemeral = false;  // The caller deletes `directory` when the worker exits.
   bool reset = false;         // --reset: delete the directory's replicas and forget its cluster before starting.

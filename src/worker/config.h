@@ -30,7 +30,7 @@ struct Config {
   // A drain kills the attempts that still run after half of this time, and exits at its end even if it is incomplete.
   TimeUs drain_timeout_us = 60 * kSecond;
   TimeUs idle_timeout_us = 0;  // Drain after this long without an attempt. 0: never.
-  TimeUs time_limit_us = 0;    // Drain in time to exit this long after the start. 0: never.
+  TimeUs time_limit_us = 0;    // Drain in time to exit this long after the start. 0: never. Events move it.
   ResourceCounts resource_counts;
   std::string environment;  // Hello.environment.
   std::string zone;

@@ -198,11 +198,23 @@ struct DrainRequested {
   bool is_hangup = false;  // A terminal that closes sends SIGHUP twice, so it never ends a drain.
 };
 
-using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited,
-                           PutStored, OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested,
-                           SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
-                           ReplicaSynced, ReplicaRenamed, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted,
-                           JobDirectoryRemoved, DiskScanned, StatisticsUpdated, EnvironmentChanged, DiskProbed,
-                           DrainRequested, BackgroundProcessesChanged, ProbeFinished, OrderFinished>;
+// A line of --follow-time-limit.
+struct TimeLimitChanged {
+  TimeUs remaining_us = 0;
+  bool starts_drain = false;  // The drain starts now, and may take all of `remaining_us`.
+};
+
+// With --follow-time-limit: the process was stopped for this long, which does not count towards its time limit.
+struct ProcessResumed {
+  TimeUs stopped_us = 0;
+};
+
+using Event =
+    std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
+                 OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested, SharedInputWritten,
+                 SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaRenamed,
+                 ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved, DiskScanned,
+                 StatisticsUpdated, EnvironmentChanged, DiskProbed, DrainRequested, TimeLimitChanged, ProcessResumed,
+                 BackgroundProcessesChanged, ProbeFinished, OrderFinished>;
 
 }  // namespace handoff::worker

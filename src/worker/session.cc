@@ -15,8 +15,6 @@ constexpr TimeUs kMinBackoffUs = 20 * kMillisecond;
 constexpr TimeUs kMaxBackoffUs = kSecond;
 constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
 constexpr int kHungDiskLeaseCount = 6;
-// The --time-limit that handoff-worker.sbatch passes in an allocation without one. It must not affect placement.
-constexpr TimeUs kUnlimitedLifetimeUs = kSecond * 86400 * 3650;
 
 // A worker that waits longer than a lease for a dead connection is declared lost by the restarted scheduler.
 // `lease_us` is 0 before the first Welcome.
@@ -59,10 +57,7 @@ void Worker::dispatch_event(const Connected& event) {
   }
   hello->set_name(context_.config.name);
   hello->set_data_address(event.data_address);
-  if (const Config& config = context_.config; config.time_limit_us > 0 && config.time_limit_us < kUnlimitedLifetimeUs) {
-    const TimeUs kill_us = started_at_us_ + config.time_limit_us - config.get_final_drain_us() / 2;
-    hello->set_lifetime_us(std::max<TimeUs>(1, kill_us - context_.now_us));
-  }
+  hello->set_lifetime_us(get_lifetime());
   hello->set_cpus(context_.config.cpus);
   hello->set_memory_bytes(context_.config.memory_bytes);
   for (const auto& [name, count] : context_.config.resource_counts) {
@@ -189,6 +184,7 @@ void Worker::send_frame() {
     heartbeat->set_orphan_count(orphan_count_);
     heartbeat->set_is_idle(context_.now_us >= get_idle_deadline());
     heartbeat->set_busy_us(statistics_.busy_us);
+    heartbeat->set_lifetime_us(get_lifetime());
     if (is_cleaning_ && context_.now_us - hello_sent_at_us_ < kMaxCleanupUs)
       heartbeat->set_removed_entry_count(statistics_.removed_entry_count);
     // The scheduler counts a deleted replica as free at once.

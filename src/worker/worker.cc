@@ -281,7 +281,14 @@ TimeUs Worker::get_drain_start() const {
 void Worker::dispatch_event(DrainRequested event) {
   if (event.is_hangup && was_drain_signaled_) return;
   if (std::exchange(was_drain_signaled_, true)) return exit_process(1, "a second signal ended the drain");
-  start_drain(context_.config.drain_timeout_us, "a signal");
+  const TimeUs timeout_us = context_.config.drain_timeout_us;
+  // A drain that lasts until the time limit may be longer than the sender of the signal waits.
+  if (run_state_ == RunState::kDraining && drain_exit_us_ > context_.now_us + timeout_us) {
+    drain_kill_us_ = std::min(drain_kill_us_, context_.now_us + timeout_us / 2);
+    drain_exit_us_ = context_.now_us + timeout_us;
+    report_drain();
+  }
+  start_drain(timeout_us, "a signal");
 }
 
 void Worker::start_drain(TimeUs timeout_us, const std::string& reason) {

@@ -54,6 +54,8 @@ class Worker {
   void dispatch_event(const DiskScanned& event);
   void dispatch_event(EnvironmentChanged event);
   void dispatch_event(DrainRequested event);
+  void dispatch_event(TimeLimitChanged event);
+  void dispatch_event(ProcessResumed event);
   void dispatch_event(const OrderFinished& event) { orders_.handle_event(event); }
   void dispatch_event(const ProbeFinished& event) { *context_.add_report()->mutable_probe_finished() = event.result; }
   void handle_message(pb::SchedulerMessage& message);
@@ -66,6 +68,8 @@ class Worker {
   TimeUs get_idle_deadline() const;
   TimeUs get_disconnected_idle_deadline() const;
   TimeUs get_drain_start() const;
+  // Returns Hello.lifetime_us.
+  TimeUs get_lifetime() const;
   void start_drain(TimeUs timeout_us, const std::string& reason);
   void advance_drain();
   void report_drain();
