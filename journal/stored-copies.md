@@ -65,3 +65,4 @@ A job that exceeds its disks finishes, but slowly: only a stall spills, and a st
 
 - 17 of the first 600 simulated seeds with minimal disks never ended. A result of `rerun = "never"` had lost its last replica while
   its task still waited for another output. The scheduler noted the need for a replica only for available objects, so the collector never got a holder.
+- `run --local` stopped its workers before they had deleted the prefix. The command now deletes it itself, once they are gone.

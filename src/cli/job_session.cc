@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "cli/printer.h"
 #include "client/collector.h"
+#include "client/store_removal.h"
 
 namespace handoff {
 namespace {
@@ -35,9 +36,26 @@ JobSession::JobSession(const CommonArguments& common, const Access& access, cons
   raise_descriptor_limit();
 }
 
+JobSession::~JobSession() {
+  if (cluster_ != nullptr) stop_cluster();
+}
+
+void JobSession::stop_cluster() {
+  const std::lock_guard lock(store_mutex_);
+  cluster_->stop();
+  if (store_url_.empty()) return;
+  if (const absl::Status status = remove_store_prefix(std::exchange(store_url_, ""), job_token_); !status.ok())
+    print_notice(get_message(status));
+}
+
 absl::StatusOr<pb::JobStatus> JobSession::submit_job(const CompiledJob& job, const std::string& token,
                                                      const ResultClaim* claim) {
   upload_sources_.paths = job.upload_paths;
+  {
+    const std::lock_guard lock(store_mutex_);
+    store_url_ = job.graph->get_store_url();
+    job_token_ = token;
+  }
   if (claim != nullptr) {
     HANDOFF_ASSIGN_OR_RETURN(upload_lock_, lock_directory(claim->get_path()));
   }
@@ -199,7 +217,7 @@ int JobSession::handle_interrupt(int signal_number) {
   if (cluster_ != nullptr) {
     display_.show_last_notice(fmt::format("{}\nThe job is cancelled. Results so far are kept for --resume",
                                           cluster_->read_failure().value_or("interrupted")));
-    cluster_->stop();
+    stop_cluster();
     return kExitFailure;
   }
   if (uploading_job_ != 0) {

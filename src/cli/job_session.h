@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -20,6 +21,8 @@ class JobSession {
  public:
   // `cluster` is null unless the job runs on a temporary cluster.
   JobSession(const CommonArguments& common, const Access& access, const TemporaryCluster* cluster = nullptr);
+  // Stops a temporary cluster.
+  ~JobSession();
 
   SchedulerClient& get_client() { return client_; }
   void erase_progress() { display_.erase_status(); }
@@ -46,6 +49,8 @@ class JobSession {
   void set_detach_message(JobId id);
   absl::StatusOr<pb::JobStatus> wait_for_end(JobId id);
   absl::Status report_failures(JobId id);
+  // Stops the temporary cluster, and deletes what its job has left in the store. Idempotent.
+  void stop_cluster();
   // These return the exit code.
   int report_end(pb::JobStatus status);
   int handle_interrupt(int signal_number);
@@ -61,6 +66,9 @@ class JobSession {
   std::atomic<JobId> uploading_job_ = 0;
   std::atomic<bool> is_following_ = false;  // Set after `detach_message_`.
   std::string detach_message_;
+  std::mutex store_mutex_;  // Guards the next two, which stop_cluster may read on the thread of `interrupt_handler_`.
+  std::string store_url_;
+  std::string job_token_;
   InterruptHandler interrupt_handler_;
 };
 

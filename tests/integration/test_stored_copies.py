@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from faulty_proxy import Fault
-from harness import Cluster, make_wait_command, read_tree, wait_until
+from harness import Cluster, make_wait_command, read_tree, run_handoff, wait_until
 from object_store import Bucket
 
 SAMPLE_COUNT = 6
@@ -165,3 +165,13 @@ results = ["size"]
     assert read_tree(results) == {f"call/{index}/size": f"{10 << 20}\n" for index in range(12)}
     assert "spilled" in run.stderr
     wait_until(lambda: not list(store.iterdir()), "the store is empty", timeout=30)
+
+
+def test_local_run_leaves_nothing_in_the_store(bucket: Bucket, tmp_path: Path, results: Path) -> None:
+    (tmp_path / "gate").touch()
+    (tmp_path / "job.toml").write_text(make_cohort_job(bucket.url, tmp_path / "gate", rerun="never"))
+    bucket.proxy.faults = [Fault("delay", "^(DELETE|POST .*delete|GET .*list-type)", seconds=0.5)]
+    bucket.put_object("other", "")
+    run_handoff("run", tmp_path / "job.toml", "--local", 1, "--results", results)
+    assert read_tree(results) == EXPECTED_RESULTS
+    assert bucket.list_keys() == ["other"]
