@@ -192,7 +192,7 @@ TEST_F(ServerTest, RestoresSnapshotAndRemovesGarbageAfterSigterm) {
   ASSERT_EQ(submit_graph(kToken, make_graph()).error(), "");
   EXPECT_EQ(stop_scheduler(SIGTERM), 0);
   EXPECT_THAT(list_directory(options_.state_directory / "journal").value(),
-              ElementsAre(HasSubstr("segment-"), HasSubstr("snapshot-"), "synced-position"));
+              ElementsAre("history", HasSubstr("segment-"), HasSubstr("snapshot-"), "synced-position"));
   ASSERT_TRUE(write_file(options_.state_directory / "graphs" / std::string(32, 'b'), "garbage").ok());
   options_.scheduler.lease_us = 100 * kMillisecond;  // Garbage stays for two leases.
   start_scheduler();
