@@ -177,6 +177,8 @@ struct DeleteStored {
   std::vector<std::string> urls;
   std::string prefix_url;
   bool is_stray_copy = false;  // The one URL is that of a cancelled StoreCopy, and its incomplete upload goes too.
+  std::string results_url;
+  uint64_t results_epoch = 0;
 };
 
 // As pb::ExportResults says. Answer: OrderFinished.

@@ -40,8 +40,11 @@ void OrderTable::add_order(const pb::StoreCopy& request) {
 
 void OrderTable::add_order(const pb::DeleteStored& request) {
   const OrderKey key = register_order({.answered_id = request.order_id()});
-  context_.effects.emplace_back(
-      DeleteStored{key, {request.urls().begin(), request.urls().end()}, request.prefix_url()});
+  context_.effects.emplace_back(DeleteStored{.order = key,
+                                             .urls = {request.urls().begin(), request.urls().end()},
+                                             .prefix_url = request.prefix_url(),
+                                             .results_url = request.results_url(),
+                                             .results_epoch = request.results_epoch()});
 }
 
 void OrderTable::add_order(pb::ExportResults request, TimeUs lease_us) {

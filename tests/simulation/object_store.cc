@@ -52,6 +52,23 @@ bool ObjectStore::has_keys_below(const std::string& prefix_url) const {
 void ObjectStore::write_intent(const pb::ExportResults& request) {
   ExportRank& rank = highest_intents_[{request.results_url(), request.task_name()}];
   rank = std::max(rank, {request.epoch(), request.sequence()});
+  std::erase_if(export_uploads_[{request.results_url(), request.task_name()}], [&](const auto& upload) {
+    const bool is_lower = upload.second < ExportRank(request.epoch(), request.sequence());
+    if (is_lower) incomplete_uploads.erase(upload.first);
+    return is_lower;
+  });
+}
+
+void ObjectStore::add_export_upload(const pb::ExportResults& request, uint64_t upload_id) {
+  export_uploads_[{request.results_url(), request.task_name()}][upload_id] = {request.epoch(), request.sequence()};
+}
+
+void ObjectStore::abort_exports(const std::string& results_url, uint64_t max_epoch) {
+  for (const auto& [task, uploads] : export_uploads_) {
+    for (const auto& [upload_id, rank] : uploads) {
+      if (task.first == results_url && rank.first <= max_epoch) incomplete_uploads.erase(upload_id);
+    }
+  }
 }
 
 bool ObjectStore::is_superseded(const pb::ExportResults& request) const {

@@ -48,8 +48,11 @@ class ObjectStore {
   void delete_object(uint32_t worker, const std::string& url);
   void delete_prefix(uint32_t worker, const std::string& prefix_url);
 
-  // Writes the intent of an export, which fences those of the same task with a lower rank.
+  // Writes the intent of an export, which fences those of the same task with a lower rank, and aborts their uploads.
   void write_intent(const pb::ExportResults& request);
+  // Lets higher intents and abort_exports find the incomplete upload `upload_id`, which may be 0.
+  void add_export_upload(const pb::ExportResults& request, uint64_t upload_id);
+  void abort_exports(const std::string& results_url, uint64_t max_epoch);
   bool is_superseded(const pb::ExportResults& request) const;
 
   // Whether an object or an incomplete upload lies below `prefix_url`.
@@ -74,6 +77,7 @@ class ObjectStore {
  private:
   World& world_;
   std::map<TaskKey, ExportRank> highest_intents_;
+  std::map<TaskKey, std::map<uint64_t, ExportRank>> export_uploads_;  // By upload id.
 };
 
 }  // namespace handoff::simulation

@@ -90,6 +90,7 @@ void OrderRunner::run_effect(const worker::DeleteStored& effect) {
   send_request(effect.order, effect.urls.empty() ? effect.prefix_url : effect.urls[0], [this, effect] {
     for (const std::string& url : effect.urls) store_.delete_object(host_.machine.index, url);
     if (!effect.prefix_url.empty()) store_.delete_prefix(host_.machine.index, effect.prefix_url);
+    store_.abort_exports(effect.results_url, effect.results_epoch);
     finish_order(effect.order, Answer::FAILURE_NONE);
   });
 }
@@ -125,6 +126,7 @@ void OrderRunner::export_results(const worker::ExportResults& effect, int index)
     store_.write_object(host_.machine.index, url, content);
     export_results(effect, index + 1);
   });
+  if (orders_.contains(effect.order)) store_.add_export_upload(request, orders_.at(effect.order).upload_id);
 }
 
 void OrderRunner::run_effect(const worker::CancelOrder& effect) {

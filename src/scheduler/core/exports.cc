@@ -73,6 +73,9 @@ void review_export(State& state, Job& job, TaskIndex task) {
                        [&](ObjectIndex output) { return job.is_pending_result(output); });
   const auto is_available = [&](ObjectIndex result) { return job.objects[result].is_available; };
   if (results.empty() ? !job.lacks_check_receipt(task) : std::ranges::none_of(results, is_available)) return;
+  // A stopped job recomputes no lost result, so it exports the others without it.
+  if (job.is_stopped && !state.may_have_unprocessed_loss() && job.silent_replica_count == 0)
+    std::erase_if(results, std::not_fn(is_available));
   const auto has_all_results = [&](const WorkerEntry& worker) {
     return std::ranges::all_of(results,
                                [&](ObjectIndex result) { return worker.has_present_replica(job.get_key(result)); });

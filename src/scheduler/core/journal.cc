@@ -98,7 +98,7 @@ void apply_graph_release(State& state, std::shared_ptr<Job>& job) {
 void inherit_store_prefixes(State& state, JobId job, JobId held_job) {
   for (const std::string& url : state.storage.list_prefixes(held_job)) {
     state.storage.prefixes.erase({held_job, url});
-    state.storage.prefixes.emplace(job, url);
+    state.storage.prefixes[{job, url}] = 0;
   }
 }
 
@@ -106,7 +106,7 @@ void apply_store_prefix(State& state, const pb::StorePrefixRecord& record) {
   if (record.is_deleted()) {
     state.storage.prefixes.erase({record.job(), record.url()});
   } else {
-    state.storage.prefixes.emplace(record.job(), record.url());
+    state.storage.prefixes[{record.job(), record.url()}] = record.results_epoch();
   }
 }
 
@@ -398,10 +398,11 @@ std::function<std::string()> copy_snapshot(State& state) {
   auto header = std::make_shared<pb::JournalBatch>();
   *header->add_records()->mutable_cluster() = state.cluster;
   for (const auto& worker : state.workers) *header->add_records()->mutable_worker() = worker->record;
-  for (const auto& [job, url] : state.storage.prefixes) {
+  for (const auto& [key, results_epoch] : state.storage.prefixes) {
     pb::StorePrefixRecord* record = header->add_records()->mutable_store_prefix();
-    record->set_job(job);
-    record->set_url(url);
+    record->set_job(key.first);
+    record->set_url(key.second);
+    record->set_results_epoch(results_epoch);
   }
   auto jobs = std::make_shared<std::vector<std::shared_ptr<const Job>>>();
   for (const JobId id : state.ended_jobs) jobs->push_back(state.jobs.at(id));

@@ -63,11 +63,12 @@ struct StoreDeletes {
 };
 
 struct StorageState {
-  absl::btree_set<std::pair<JobId, std::string>> prefixes;  // With their owners. Only apply_record changes it.
-  absl::btree_map<std::string, uint32_t> write_counts;      // By prefix: the copies that a worker may be writing.
-  absl::btree_map<std::string, StoreDeletes> deletes;       // By prefix.
-  absl::btree_set<std::string> due_deletes;                 // An order for these prefixes may be possible now.
-  absl::btree_set<JobId> active_jobs;                       // They have queues or restores.
+  // StorePrefixRecord.results_epoch by the owner and the URL. Only apply_record changes it.
+  absl::btree_map<std::pair<JobId, std::string>, uint64_t> prefixes;
+  absl::btree_map<std::string, uint32_t> write_counts;  // By prefix: the copies that a worker may be writing.
+  absl::btree_map<std::string, StoreDeletes> deletes;   // By prefix.
+  absl::btree_set<std::string> due_deletes;             // An order for these prefixes may be possible now.
+  absl::btree_set<JobId> active_jobs;                   // They have queues or restores.
   absl::btree_set<std::tuple<JobId, StorageKind, WorkerIndex>> due_queues;  // These may be able to advance.
   absl::btree_set<Key> unexported_tasks;                                    // These may need an export.
   absl::btree_set<Key> export_retries;  // These need one, and no worker could start it.
@@ -75,8 +76,8 @@ struct StorageState {
 
   std::vector<std::string> list_prefixes(JobId job) const {
     std::vector<std::string> urls;
-    for (auto entry = prefixes.lower_bound({job, ""}); entry != prefixes.end() && entry->first == job; ++entry)
-      urls.push_back(entry->second);
+    for (auto entry = prefixes.lower_bound({job, ""}); entry != prefixes.end() && entry->first.first == job; ++entry)
+      urls.push_back(entry->first.second);
     return urls;
   }
 };

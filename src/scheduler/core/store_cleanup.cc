@@ -11,11 +11,24 @@ std::string make_prefix(const std::string& store_url, const std::string& token) 
 
 std::string get_prefix(const std::string& url) { return url.substr(0, url.rfind('/')); }
 
-void record_prefix(State& state, JobId job, const std::string& url, bool is_deleted) {
+void record_prefix(State& state, JobId job, const std::string& url, bool is_deleted, uint64_t results_epoch = 0) {
   commit_record(state, [&](pb::JournalRecord& record) {
     record.mutable_store_prefix()->set_job(job);
     record.mutable_store_prefix()->set_url(url);
     record.mutable_store_prefix()->set_is_deleted(is_deleted);
+    record.mutable_store_prefix()->set_results_epoch(results_epoch);
+  });
+}
+
+std::string get_results_url(const std::string& prefix) { return prefix.substr(0, prefix.rfind('#')); }
+
+// The export that delivers a task's results aborts all its earlier ones.
+bool may_have_unfinished_export(const Job& job) {
+  if (job.totals.export_sequence() == 0) return false;
+  return std::ranges::any_of(std::views::iota(TaskIndex{0}, job.graph->get_task_count()), [&](TaskIndex task) {
+    return job.get_row(task).has_committed() && std::ranges::any_of(job.get_outputs(task), [&](ObjectIndex output) {
+             return job.graph->is_result(output) && job.get_object_row(output).delivery != Delivery::kDelivered;
+           });
   });
 }
 
@@ -46,7 +59,10 @@ void send_delete(State& state, const std::string& prefix, StoreDeletes& deletes,
   deletes.has_new_writer = false;
   pb::DeleteStored& message = *state.outbox.add_message(worker)->mutable_delete_stored();
   message.set_order_id(deletes.order_id);
-  if (deletes.ended_job != 0) message.set_prefix_url(prefix);
+  if (deletes.ended_job != 0) {
+    message.set_results_epoch(state.storage.prefixes.at({deletes.ended_job, prefix}));
+    message.results_epoch() == 0 ? message.set_prefix_url(prefix) : message.set_results_url(get_results_url(prefix));
+  }
   for (const std::string& url : deletes.urls | std::views::take(deletes.ordered_url_count)) message.add_urls(url);
 }
 
@@ -84,6 +100,12 @@ void delete_cancelled_copies(State& state, WorkerEntry& worker) {
 }
 
 void delete_store_prefixes(State& state, JobId job) {
+  if (const Job* ending_job = state.find_live_job(job);
+      ending_job != nullptr && may_have_unfinished_export(*ending_job)) {
+    const uint64_t epoch = ending_job->graph->get_results_epoch();
+    record_prefix(state, job, fmt::format("{}#{}", ending_job->graph->get_results_url(), epoch), /*is_deleted=*/false,
+                  epoch);
+  }
   for (const std::string& prefix : state.storage.list_prefixes(job)) edit_deletes(state, prefix).ended_job = job;
 }
 
@@ -95,7 +117,7 @@ void repeat_prefix_deletes(State& state, const pb::Hello& hello) {
     if (!job.totals.has_store_prefix()) continue;
     const std::string prefix = make_prefix(job.final_status->store_url(), job.token);
     // A job that has taken over may own it now.
-    if (std::ranges::count(state.storage.prefixes | std::views::values, prefix) == 0) {
+    if (std::ranges::count(state.storage.prefixes | std::views::keys | std::views::values, prefix) == 0) {
       record_prefix(state, job.id, prefix, /*is_deleted=*/false);
       delete_store_prefixes(state, job.id);
     } else if (state.storage.deletes.contains(prefix)) {
@@ -105,7 +127,7 @@ void repeat_prefix_deletes(State& state, const pb::Hello& hello) {
 }
 
 void restore_store_cleanup(State& state) {
-  for (const auto& [job, prefix] : state.storage.prefixes) {
+  for (const auto& [job, prefix] : state.storage.prefixes | std::views::keys) {
     if (state.find_live_job(job) == nullptr) edit_deletes(state, prefix).ended_job = job;
   }
 }
@@ -151,10 +173,13 @@ std::vector<std::string> list_store_delete_notes(const State& state, JobId job) 
   std::vector<std::string> notes;
   for (const std::string& prefix : state.storage.list_prefixes(job)) {
     const StoreDeletes& deletes = state.storage.deletes.at(prefix);
+    const std::string subject = state.storage.prefixes.at({job, prefix}) == 0
+                                    ? prefix
+                                    : "the incomplete uploads below " + get_results_url(prefix);
     if (deletes.failures.count > 0) {
-      notes.push_back(fmt::format("workers keep trying to delete {}: {}", prefix, deletes.failures.message));
+      notes.push_back(fmt::format("workers keep trying to delete {}: {}", subject, deletes.failures.message));
     } else if (state.live_workers.empty()) {
-      notes.push_back(fmt::format("the next worker that joins deletes {}", prefix));
+      notes.push_back(fmt::format("the next worker that joins deletes {}", subject));
     }
   }
   return notes;

@@ -14,7 +14,7 @@ void end_store_write(State& state, const std::string& url);
 void delete_store_url(State& state, const std::string& url);
 // Call once the worker is ready again or lost, so that it no longer writes the copies of its last connection.
 void delete_cancelled_copies(State& state, WorkerEntry& worker);
-// Schedules the deletion of the prefixes of a job that is ending.
+// Schedules the deletion of the prefixes of a job that is ending, and of the uploads of its unfinished exports.
 void delete_store_prefixes(State& state, JobId job);
 // A worker that was paused may have finished a write after its lease. So the prefixes of the jobs that have ended
 // without its knowledge are deleted once more.

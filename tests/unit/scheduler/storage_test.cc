@@ -127,6 +127,37 @@ TEST_F(StorageTest, ExportOfReplacedBytesDeliversNothing) {
   EXPECT_EQ(query_status(1).job_status().state(), "finished");
 }
 
+TEST_F(StorageTest, CancelAbortsUnfinishedExportsEvenAfterARestart) {
+  commit_result();
+  cancel_job(1);
+  take_messages();
+  restart_scheduler();
+  connect_worker(1);
+  const auto deletes = collect_messages(pb::SchedulerMessage::kDeleteStored);
+  ASSERT_EQ(deletes.size(), 1U);
+  EXPECT_EQ(deletes[0].delete_stored().results_url(), "s3://results");
+  EXPECT_EQ(deletes[0].delete_stored().results_epoch(), 7U);
+  EXPECT_EQ(deletes[0].delete_stored().prefix_url(), "");
+}
+
+TEST_F(StorageTest, StoppedJobExportsResultWhoseSiblingIsLost) {
+  connect_worker(1, 2);
+  submit_with_storage(R"({"max_failed_tasks":1}
+{"name":"good","command":"true","outputs":["x","y"],"results":["x","y"],"disk":1000}
+{"name":"bad","command":"false","retries":0,"disk":1000})",
+                      /*exports_results=*/true);
+  send_attempt_succeeded(1, {1, 0, 1}, {100, 100});
+  send_attempt_finished(1, {1, 1, 1}, pb::OUTCOME_FAILED);
+  const pb::ExportResults first = wait_for_export();
+  send_replica_lost(1, {1, 1, 1});
+  answer_order(first.order_id(), Answer::FAILURE_REPLICA);
+  const pb::ExportResults second = wait_for_export();
+  ASSERT_EQ(second.results_size(), 1);
+  answer_order(second.order_id());
+  advance_time(kSecond);
+  EXPECT_EQ(query_status(1).job_status().state(), "failed");
+}
+
 TEST_F(StorageTest, SupersededExportFailsTheJob) {
   answer_order(commit_result().order_id(), Answer::FAILURE_SUPERSEDED);
   const pb::JobStatus status = query_status(1).job_status();
