@@ -67,6 +67,7 @@ absl::StatusOr<std::vector<StoredRecord>> read_all_records(Storage& storage, con
   HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_all_exports(storage, url, min_epoch, end_epoch));
   std::vector<StoredRecord> records;
   if (ids.empty()) return records;
+  records.reserve(ids.size());
   for (ExportId& id : ids) records.push_back({std::move(id)});
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> bundle_urls,
                            list_bundle_urls(storage, url, min_epoch, end_epoch));
@@ -76,13 +77,18 @@ absl::StatusOr<std::vector<StoredRecord>> read_all_records(Storage& storage, con
 }
 
 std::vector<pb::ExportReceipt> sort_receipts(std::vector<StoredRecord> records, uint64_t min_epoch) {
-  std::vector<pb::ExportReceipt> receipts;
-  for (auto& [id, record] : records) {
-    if (record.has_receipt() && id.epoch >= min_epoch) receipts.push_back(std::move(*record.mutable_receipt()));
+  // Moving a message is slow, so only these keys are sorted.
+  std::vector<std::tuple<uint64_t, uint64_t, uint64_t, size_t>> keys;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const auto& [id, record] = records[index];
+    if (record.has_receipt() && id.epoch >= min_epoch)
+      keys.emplace_back(id.epoch, record.receipt().commit().journal_position(), id.sequence, index);
   }
-  std::ranges::stable_sort(receipts, {}, [](const pb::ExportReceipt& receipt) {
-    return std::tuple(receipt.epoch(), receipt.commit().journal_position(), receipt.sequence());
-  });
+  std::ranges::sort(keys);
+  std::vector<pb::ExportReceipt> receipts;
+  receipts.reserve(keys.size());
+  for (const auto& [epoch, position, sequence, index] : keys)
+    receipts.push_back(std::move(*records[index].record.mutable_receipt()));
   return receipts;
 }
 

@@ -134,9 +134,13 @@ class S3Export final : public StagedExport {
                                hash_stored_result(context_.storage, context_.results_url, {occupant.name}));
       if (digest == object->member.digest) return absl::OkStatus();
     }
-    HANDOFF_ASSIGN_OR_RETURN(const std::string backup_url,
-                             choose_backup_url(context_.storage, context_.results_url, backup_name_, occupant.name));
-    return copy_object(client_, get_url(occupant.name), occupant, backup_url);
+    // A superseded export may take the same URL meanwhile, and the next one is then free.
+    for (std::string taken_url;;) {
+      HANDOFF_ASSIGN_OR_RETURN(const std::string backup_url,
+                               choose_backup_url(context_.storage, context_.results_url, backup_name_, occupant.name));
+      const absl::Status status = copy_object(client_, get_url(occupant.name), occupant, backup_url);
+      if (!absl::IsAborted(status) || std::exchange(taken_url, backup_url) == backup_url) return status;
+    }
   }
 
   // No abort stops a deletion. A successor waits for one lease, so each batch follows a check within half of that.

@@ -82,6 +82,7 @@ absl::Status S3Storage::upload_file(std::string_view url, int descriptor, const 
   absl::Status status = upload.upload_parts(reader);
   if (status.ok()) status = upload.complete_upload().status();
   const DeadlineScope cleanup(kCleanupTimeoutUs);
+  if (!status.ok()) abort_upload(client_, url, upload.get_id()).IgnoreError();
   // An earlier upload to this key may have been interrupted, and without the marker nobody would find it.
   if (abort_listed_uploads(client_, url).ok()) remove_objects({&marker_url, 1}).IgnoreError();
   return absl::IsAborted(status) ? replace_code(status, absl::StatusCode::kUnavailable) : status;

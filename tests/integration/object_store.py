@@ -58,7 +58,6 @@ class S3Server:
         # Neither server looks for updates or sends telemetry.
         variables = {"MINIO_ROOT_USER": ACCESS_KEY, "MINIO_ROOT_PASSWORD": SECRET_KEY, "HOME": str(directory)}
         variables |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "PATH": os.environ["PATH"]}
-        variables["WEED_MASTER_VOLUME_GROWTH_COPY_1"] = "1"  # A new SeaweedFS waits for 15 s before a second volume.
         with (directory / "server.log").open("w") as log:
             command = ["setpriv", "--pdeathsig=KILL", str(PROGRAMS[kind]), "server", *arguments]
             self.process = subprocess.Popen(
@@ -78,7 +77,7 @@ class S3Server:
         return [
             *(f"-{name}={port}" for name, port in zip(names, ports, strict=True)),
             *("-dir=data", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0"),
-            *("-s3", "-s3.config=s3.json", "-volume.max=1000", "-master.volumeSizeLimitMB=4096"),
+            *("-s3", "-s3.config=s3.json", "-volume.max=1000", "-master.volumeSizeLimitMB=256"),
             *("-volume.minFreeSpace=0", "-master.electionTimeout=100ms", "-master.heartbeatInterval=50ms"),
             *("-filer.localSocket=filer.socket", "-s3.localSocket=s3.socket"),
         ]
@@ -102,7 +101,8 @@ class S3Server:
         with contextlib.suppress(Exception):
             client.create_bucket(Bucket="probe")
         with contextlib.suppress(Exception):
-            return bool(client.put_object(Bucket="probe", Key="probe", Body=b"probe"))
+            # SeaweedFS accepts one write at once, and the next one only about 20 s after its start.
+            return all(client.put_object(Bucket="probe", Key=key, Body=b"probe") for key in ("first", "second"))
         return False
 
     def close(self) -> None:
