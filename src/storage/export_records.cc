@@ -13,21 +13,44 @@ namespace {
 
 constexpr std::string_view kExportDirectory = ".handoff/exports/";
 constexpr std::string_view kManifestPrefix = "manifest-";
-constexpr size_t kTaskHashLength = 32;
+constexpr std::string_view kMarkerDirectory = ".handoff/pending/";
 
-absl::Status read_record(Storage& storage, const std::string& url, pb::ExportRecord* record) {
+template <typename Message>
+absl::Status read_message(Storage& storage, const std::string& url, Message* message) {
   const absl::StatusOr<std::string> contents = storage.read_object(url);
   if (!contents.ok()) return absl::IsNotFound(contents.status()) ? absl::OkStatus() : contents.status();
-  if (record->ParseFromString(*contents) && record->format_version() == kExportFormatVersion) return absl::OkStatus();
+  if (message->ParseFromString(*contents) && message->format_version() == kExportFormatVersion) return absl::OkStatus();
   return make_storage_error(
       absl::StatusCode::kUnimplemented, url,
       fmt::format("it is damaged or from a later release; expected format_version={}", kExportFormatVersion));
+}
+
+// After `name_prefix`, the name of each entry is TASK_HASH.EPOCH.SEQUENCE. Temporary files have other names.
+absl::StatusOr<std::vector<ExportId>> list_ids(Storage& storage, const std::string& directory_url,
+                                               const std::string& name_prefix) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, storage.list_objects(directory_url));
+  std::vector<ExportId> ids;
+  for (const ObjectInfo& entry : entries) {
+    const std::vector<std::string> fields = absl::StrSplit(name_prefix + entry.name, '.');
+    if (ExportId id{fields[0]};
+        fields.size() == 3 && absl::SimpleAtoi(fields[1], &id.epoch) && absl::SimpleAtoi(fields[2], &id.sequence))
+      ids.push_back(std::move(id));
+  }
+  return ids;
 }
 
 }  // namespace
 
 ExportId ExportId::from_task(std::string_view task_name, uint64_t epoch, uint64_t sequence) {
   return {format_checksum(hash_bytes(task_name)), epoch, sequence};
+}
+
+ExportId ExportId::from_receipt(const pb::ExportReceipt& receipt) {
+  return from_task(receipt.task_name(), receipt.epoch(), receipt.sequence());
+}
+
+std::string ExportId::get_marker_url(std::string_view results_url) const {
+  return fmt::format("{}{}{}.{}.{}", results_url, kMarkerDirectory, task_hash, epoch, sequence);
 }
 
 std::string ExportId::get_record_url(std::string_view results_url) const {
@@ -51,28 +74,25 @@ absl::StatusOr<std::vector<uint64_t>> list_manifest_epochs(Storage& storage, std
   return epochs;
 }
 
-absl::StatusOr<std::vector<ExportId>> list_exports(Storage& storage, std::string_view results_url,
-                                                   std::string_view hash_prefix) {
-  // With the slash, a file system reads only the task's directory.
-  const std::string directory = hash_prefix.size() == kTaskHashLength ? fmt::format("{}/", hash_prefix) : "";
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries,
-                           storage.list_objects(fmt::format("{}{}{}", results_url, kExportDirectory,
-                                                            directory.empty() ? hash_prefix : directory)));
-  std::vector<ExportId> ids;
-  for (const ObjectInfo& entry : entries) {
-    const std::vector<std::string> fields = absl::StrSplit(directory + entry.name, absl::ByAnyChar("/."));
-    if (ExportId id{fields[0]};
-        fields.size() == 3 && absl::SimpleAtoi(fields[1], &id.epoch) && absl::SimpleAtoi(fields[2], &id.sequence))
-      ids.push_back(std::move(id));
-  }
-  return ids;
+absl::StatusOr<std::vector<ExportId>> list_task_exports(Storage& storage, std::string_view results_url,
+                                                        std::string_view task_hash) {
+  return list_ids(storage, fmt::format("{}{}{}/", results_url, kExportDirectory, task_hash),
+                  fmt::format("{}.", task_hash));
+}
+
+absl::StatusOr<std::vector<ExportId>> list_marked_exports(Storage& storage, std::string_view results_url) {
+  return list_ids(storage, join_url(results_url, kMarkerDirectory), "");
+}
+
+absl::Status read_bundle(Storage& storage, const std::string& url, pb::ReceiptBundle* bundle) {
+  return read_message(storage, url, bundle);
 }
 
 absl::Status read_records(Storage& storage, std::string_view results_url, std::span<StoredRecord> records) {
   return run_until_error(records.size(), kSmallRequestConcurrency, [&](size_t index) {
     auto& [id, record] = records[index];
     if (record.kind_case() != pb::ExportRecord::KIND_NOT_SET) return absl::OkStatus();
-    return read_record(storage, id.get_record_url(results_url), &record);
+    return read_message(storage, id.get_record_url(results_url), &record);
   });
 }
 
@@ -101,9 +121,13 @@ absl::Status remove_records(Storage& storage, std::string_view results_url, std:
   std::vector<std::string> urls;
   for (const ExportId& id : ids) urls.push_back(id.get_record_url(results_url));
   HANDOFF_ASSIGN_OR_RETURN(const Url location, parse_url(results_url));
-  if (location.scheme == UrlScheme::kS3) return storage.remove_objects(urls);
-  return run_until_error(urls.size(), kSmallRequestConcurrency,
-                         [&](size_t index) { return storage.remove_upload(urls[index]); });
+  if (location.scheme == UrlScheme::kFile) {
+    HANDOFF_RETURN_IF_ERROR(run_until_error(urls.size(), kSmallRequestConcurrency,
+                                            [&](size_t index) { return storage.remove_upload(urls[index]); }));
+    urls.clear();
+  }
+  for (const ExportId& id : ids) urls.push_back(id.get_marker_url(results_url));
+  return storage.remove_objects(urls);
 }
 
 }  // namespace handoff

@@ -19,7 +19,11 @@ struct ExportId {
   uint64_t sequence = 0;
 
   static ExportId from_task(std::string_view task_name, uint64_t epoch, uint64_t sequence);
+  static ExportId from_receipt(const pb::ExportReceipt& receipt);
   std::string get_record_url(std::string_view results_url) const;
+  // The marker exists from before the intent until a bundle has the receipt. It saves a client the listing of all
+  // records, which stay as fences.
+  std::string get_marker_url(std::string_view results_url) const;
   auto operator<=>(const ExportId&) const = default;
 };
 
@@ -32,9 +36,14 @@ std::string get_manifest_url(std::string_view results_url, uint64_t epoch);
 // In ascending order.
 absl::StatusOr<std::vector<uint64_t>> list_manifest_epochs(Storage& storage, std::string_view results_url);
 
-// Returns the exports of the tasks whose hashes start with `hash_prefix`, which may be a whole hash.
-absl::StatusOr<std::vector<ExportId>> list_exports(Storage& storage, std::string_view results_url,
-                                                   std::string_view hash_prefix);
+// Returns the exports of one task that have a record.
+absl::StatusOr<std::vector<ExportId>> list_task_exports(Storage& storage, std::string_view results_url,
+                                                        std::string_view task_hash);
+// Returns the exports that have a marker.
+absl::StatusOr<std::vector<ExportId>> list_marked_exports(Storage& storage, std::string_view results_url);
+
+// Leaves `bundle` empty if it was removed. An unknown format is kUnimplemented.
+absl::Status read_bundle(Storage& storage, const std::string& url, pb::ReceiptBundle* bundle);
 
 // Concurrently reads the records that have no kind yet. An unknown format is kUnimplemented.
 absl::Status read_records(Storage& storage, std::string_view results_url, std::span<StoredRecord> records);
@@ -45,7 +54,7 @@ absl::Status read_records(Storage& storage, std::string_view results_url, std::s
 absl::Status abort_intents(Storage& storage, std::string_view results_url, std::span<StoredRecord> records,
                            TimeUs lease_us);
 
-// Also removes the directories that become empty.
+// Also removes their markers, and the directories that become empty.
 absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids);
 
 }  // namespace handoff

@@ -17,21 +17,21 @@ class ExportProcedure {
     intent_.set_backup_name(fmt::format("{:016x}", hash_bytes(context_.order.receipt().job_token()).low));
   }
 
-  // An export writes its intent before it lists the others, and so does a submit with its epoch. Of two that race, at
-  // least one therefore sees the other.
+  // An export writes its marker and its intent before it lists the others, and so does a submit with its epoch. Of two
+  // that race, at least one therefore sees the other.
   absl::StatusOr<pb::ExportReceipt> run_steps() {
     HANDOFF_RETURN_IF_ERROR(staged_export_->start_uploads(&intent_));
+    HANDOFF_RETURN_IF_ERROR(context_.storage.write_object(context_.id.get_marker_url(context_.results_url), ""));
     pb::ExportRecord record;
     *record.mutable_intent() = intent_;
     HANDOFF_RETURN_IF_ERROR(write_record(&record));
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> aborted_ids, abort_predecessors());
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> obsolete_ids, abort_predecessors());
     HANDOFF_RETURN_IF_ERROR(staged_export_->write_contents());
     may_have_published_ = true;
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> versions, staged_export_->publish_results());
     *record.mutable_receipt() = make_receipt(versions);
     HANDOFF_RETURN_IF_ERROR(write_record(&record));
-    // They would make the next submit wait for a lease.
-    remove_records(context_.storage, context_.results_url, aborted_ids).IgnoreError();
+    remove_records(context_.storage, context_.results_url, obsolete_ids).IgnoreError();
     return record.receipt();
   }
 
@@ -59,21 +59,22 @@ class ExportProcedure {
     return context_.storage.write_object(context_.id.get_record_url(context_.results_url), record->SerializeAsString());
   }
 
-  // Returns the exports that it has aborted.
+  // Returns the exports whose records are obsolete once this one has its receipt: aborted ones, which would make the
+  // next submit wait for a lease, and those of earlier epochs, which a manifest has.
   absl::StatusOr<std::vector<ExportId>> abort_predecessors() {
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> lower_ids, context_.check_fence());
     std::vector<StoredRecord> records;
     for (const ExportId& id : lower_ids) records.push_back({id});
     HANDOFF_RETURN_IF_ERROR(read_records(context_.storage, context_.results_url, records));
     HANDOFF_RETURN_IF_ERROR(abort_intents(context_.storage, context_.results_url, records, context_.lease_us));
-    std::vector<ExportId> aborted_ids;
+    std::vector<ExportId> obsolete_ids;
     for (const auto& [id, record] : records) {
-      if (record.has_intent()) aborted_ids.push_back(id);
+      if (record.has_intent() || id.epoch < context_.id.epoch) obsolete_ids.push_back(id);
       if (id.epoch != context_.id.epoch) continue;
       for (const pb::ExportReceipt::Result& result : record.receipt().results())
         context_.own_versions.emplace(result.path(), result.version());
     }
-    return aborted_ids;
+    return obsolete_ids;
   }
 
   pb::ExportReceipt make_receipt(const std::vector<std::string>& versions) const {

@@ -10,7 +10,7 @@
 namespace handoff {
 
 // For requests whose time is a round trip.
-inline constexpr size_t kSmallRequestConcurrency = 32;
+inline constexpr size_t kSmallRequestConcurrency = 64;
 // Each large file uses several connections and their buffers.
 inline constexpr size_t kConcurrentFileCount = 8;
 

@@ -8,23 +8,24 @@
 
 namespace handoff {
 
-// Copies the receipts that one worker has written into bundles, so that a resume needs one request for many of them. A
-// bundle is rewritten as it grows. It is only a cache: a reader requests each receipt that no bundle has. Thread-safe.
+// Each worker leaves fewer receipts of a job than this outside its bundles.
+inline constexpr int kReceiptsPerBundle = 64;
+
+// Copies the receipts that one worker has written into bundles and then removes their markers, so that a resume needs
+// one request for many receipts. Thread-safe.
 class ReceiptBundler {
  public:
-  // May write a bundle, and ignores a failure of that. `results_url` ends with a slash.
+  // May write a bundle. After a failure of that, the markers stay. `results_url` ends with a slash.
   void add_receipt(Storage& storage, const std::string& results_url, const pb::ExportReceipt& receipt);
 
  private:
-  struct Bundle {
+  struct OpenBundle {
     std::string job_key;
-    std::string url;
-    std::string contents;
-    size_t receipt_count = 0;
+    pb::ReceiptBundle bundle;
   };
 
   std::mutex mutex_;
-  std::list<Bundle> bundles_;  // One for each recent job. The most recently used one is first.
+  std::list<OpenBundle> bundles_;  // One for each recent job. The most recently used one is first.
 };
 
 }  // namespace handoff

@@ -10,24 +10,12 @@
 namespace handoff {
 namespace {
 
-// The exports are listed concurrently by the first digit of their hashes.
-constexpr std::string_view kHashDigits = "0123456789abcdef";
-
-// Returns the sorted exports whose epochs are at least `min_epoch` and below `end_epoch`.
-absl::StatusOr<std::vector<ExportId>> list_all_exports(Storage& storage, const std::string& url, uint64_t min_epoch,
-                                                       uint64_t end_epoch) {
-  std::mutex mutex;
-  std::vector<ExportId> all_ids;
-  HANDOFF_RETURN_IF_ERROR(run_until_error(kHashDigits.size(), kHashDigits.size(), [&](size_t index) {
-    HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_exports(storage, url, kHashDigits.substr(index, 1)));
-    const std::lock_guard lock(mutex);
-    for (ExportId& id : ids) {
-      if (id.epoch >= min_epoch && id.epoch < end_epoch) all_ids.push_back(std::move(id));
-    }
-    return absl::OkStatus();
-  }));
-  std::ranges::sort(all_ids);
-  return all_ids;
+// Here and below, the epochs are at least `min_epoch` and below `end_epoch`.
+absl::StatusOr<std::vector<ExportId>> list_marked_ids(Storage& storage, const std::string& url, uint64_t min_epoch,
+                                                      uint64_t end_epoch) {
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_marked_exports(storage, url));
+  std::erase_if(ids, [&](const ExportId& id) { return id.epoch < min_epoch || id.epoch >= end_epoch; });
+  return ids;
 }
 
 absl::StatusOr<std::vector<std::string>> list_bundle_urls(Storage& storage, const std::string& url, uint64_t min_epoch,
@@ -43,52 +31,42 @@ absl::StatusOr<std::vector<std::string>> list_bundle_urls(Storage& storage, cons
   return urls;
 }
 
-// Fills those of the sorted `records` that a bundle has. A bundle that has vanished or is damaged only costs requests.
-absl::Status read_bundles(Storage& storage, std::span<const std::string> urls, std::span<StoredRecord> records) {
-  std::mutex mutex;
-  return run_until_error(urls.size(), kSmallRequestConcurrency, [&](size_t index) {
-    const absl::StatusOr<std::string> contents = storage.read_object(urls[index]);
-    if (absl::IsUnavailable(contents.status())) return contents.status();
-    pb::ReceiptBundle bundle;
-    if (!contents.ok() || !bundle.ParseFromString(*contents) || bundle.format_version() != kExportFormatVersion)
-      return absl::OkStatus();
-    for (pb::ExportReceipt& receipt : *bundle.mutable_receipts()) {
-      const ExportId id = ExportId::from_task(receipt.task_name(), receipt.epoch(), receipt.sequence());
-      const auto stored = std::ranges::lower_bound(records, id, {}, &StoredRecord::id);
-      const std::lock_guard lock(mutex);
-      if (stored != records.end() && stored->id == id) *stored->record.mutable_receipt() = std::move(receipt);
-    }
-    return absl::OkStatus();
-  });
-}
-
-absl::StatusOr<std::vector<StoredRecord>> read_all_records(Storage& storage, const std::string& url, uint64_t min_epoch,
-                                                           uint64_t end_epoch) {
-  HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_all_exports(storage, url, min_epoch, end_epoch));
+absl::StatusOr<std::vector<StoredRecord>> read_marked_records(Storage& storage, const std::string& url,
+                                                              uint64_t min_epoch, uint64_t end_epoch) {
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_marked_ids(storage, url, min_epoch, end_epoch));
   std::vector<StoredRecord> records;
-  if (ids.empty()) return records;
-  records.reserve(ids.size());
   for (ExportId& id : ids) records.push_back({std::move(id)});
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> bundle_urls,
-                           list_bundle_urls(storage, url, min_epoch, end_epoch));
-  HANDOFF_RETURN_IF_ERROR(read_bundles(storage, bundle_urls, records));
   HANDOFF_RETURN_IF_ERROR(read_records(storage, url, records));
   return records;
 }
 
-std::vector<pb::ExportReceipt> sort_receipts(std::vector<StoredRecord> records, uint64_t min_epoch) {
-  // Moving a message is slow, so only these keys are sorted.
-  std::vector<std::tuple<uint64_t, uint64_t, uint64_t, size_t>> keys;
-  for (size_t index = 0; index < records.size(); ++index) {
-    const auto& [id, record] = records[index];
-    if (record.has_receipt() && id.epoch >= min_epoch)
-      keys.emplace_back(id.epoch, record.receipt().commit().journal_position(), id.sequence, index);
+// Returns the receipts of `marked_records` and of the bundles. A marker is removed only after its bundle was written,
+// so the bundles must be listed last.
+absl::StatusOr<std::vector<pb::ExportReceipt>> collect_receipts(Storage& storage, const std::string& url,
+                                                                std::vector<StoredRecord> marked_records,
+                                                                uint64_t min_epoch, uint64_t end_epoch) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> urls, list_bundle_urls(storage, url, min_epoch, end_epoch));
+  std::vector<pb::ReceiptBundle> bundles(urls.size());
+  HANDOFF_RETURN_IF_ERROR(run_until_error(urls.size(), kSmallRequestConcurrency, [&](size_t index) {
+    return read_bundle(storage, urls[index], &bundles[index]);
+  }));
+  std::vector<pb::ExportReceipt*> sources;
+  for (pb::ReceiptBundle& bundle : bundles) {
+    for (pb::ExportReceipt& receipt : *bundle.mutable_receipts()) sources.push_back(&receipt);
   }
-  std::ranges::sort(keys);
+  for (auto& [id, record] : marked_records) {
+    if (record.has_receipt() && id.epoch >= min_epoch) sources.push_back(record.mutable_receipt());
+  }
+  const auto get_key = [](const pb::ExportReceipt* receipt) {
+    return std::tuple(receipt->epoch(), receipt->commit().journal_position(), receipt->sequence(),
+                      std::string_view(receipt->task_name()));
+  };
+  std::ranges::sort(sources, {}, get_key);
   std::vector<pb::ExportReceipt> receipts;
-  receipts.reserve(keys.size());
-  for (const auto& [epoch, position, sequence, index] : keys)
-    receipts.push_back(std::move(*records[index].record.mutable_receipt()));
+  receipts.reserve(sources.size());
+  for (pb::ExportReceipt* const source : sources) {
+    if (receipts.empty() || get_key(&receipts.back()) != get_key(source)) receipts.push_back(std::move(*source));
+  }
   return receipts;
 }
 
@@ -111,18 +89,19 @@ absl::Status ResultLocation::create_epoch(uint64_t epoch, std::string_view manif
 
 absl::StatusOr<std::vector<pb::ExportReceipt>> ResultLocation::abort_lower_exports(uint64_t epoch, TimeUs lease_us,
                                                                                    uint64_t min_epoch) const {
-  HANDOFF_ASSIGN_OR_RETURN(std::vector<StoredRecord> records, read_all_records(storage_, url_, 0, epoch));
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<StoredRecord> records, read_marked_records(storage_, url_, 0, epoch));
   HANDOFF_RETURN_IF_ERROR(abort_intents(storage_, url_, records, lease_us));
-  return sort_receipts(std::move(records), min_epoch);
+  return collect_receipts(storage_, url_, std::move(records), min_epoch, epoch);
 }
 
 absl::StatusOr<std::vector<pb::ExportReceipt>> ResultLocation::read_receipts(uint64_t min_epoch) const {
-  HANDOFF_ASSIGN_OR_RETURN(std::vector<StoredRecord> records, read_all_records(storage_, url_, min_epoch, UINT64_MAX));
-  return sort_receipts(std::move(records), min_epoch);
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<StoredRecord> records,
+                           read_marked_records(storage_, url_, min_epoch, UINT64_MAX));
+  return collect_receipts(storage_, url_, std::move(records), min_epoch, UINT64_MAX);
 }
 
 absl::Status ResultLocation::remove_receipts(uint64_t epoch) const {
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> ids, list_all_exports(storage_, url_, 0, epoch));
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> ids, list_marked_ids(storage_, url_, 0, epoch));
   HANDOFF_RETURN_IF_ERROR(remove_records(storage_, url_, ids));
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> bundle_urls, list_bundle_urls(storage_, url_, 0, epoch));
   return storage_.remove_objects(bundle_urls);

@@ -30,8 +30,8 @@ class ResultLocation {
   // have several. Writes nothing. A record in an unknown format is kUnimplemented.
   absl::StatusOr<std::vector<pb::ExportReceipt>> read_receipts(uint64_t min_epoch = 0) const;
 
-  // Removes the receipts of the epochs below `epoch`. Requires that abort_lower_exports has succeeded for it or a
-  // higher one.
+  // Afterwards no method returns a receipt of an epoch below `epoch`. Requires that abort_lower_exports has succeeded
+  // for it or a higher one.
   absl::Status remove_receipts(uint64_t epoch) const;
 
   // Returns the version of each of `results`, or nothing where it is missing or of the other type. Reads no result. In

@@ -26,7 +26,7 @@ absl::StatusOr<std::vector<ExportId>> ExportContext::check_fence() const {
         absl::StatusCode::kAborted, results_url + order.task_name(),
         fmt::format("the export with epoch={} and sequence={} is superseded by {}", id.epoch, id.sequence, url));
   };
-  HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_exports(storage, results_url, id.task_hash));
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_task_exports(storage, results_url, id.task_hash));
   for (const ExportId& other : ids) {
     if (other > id) return describe_successor(other.get_record_url(results_url));
   }

@@ -119,6 +119,28 @@ TEST_P(ExportTest, LowerExportIsSuperseded) {
   EXPECT_EQ(count_incomplete_uploads(), 0);
 }
 
+TEST_P(ExportTest, ReturnsEachBundledReceiptOnceUntilItIsRemoved) {
+  constexpr size_t kTaskCount = kReceiptsPerBundle + 1;
+  Exporter exporter(storage_);
+  const auto export_task = [&](size_t index) {
+    pb::ExportResults order = make_order({.task_name = std::to_string(index), .sequence = index});
+    order.clear_results();
+    return exporter.export_results(order, {}, lease_us_);
+  };
+  ASSERT_OK(export_task(0));
+  const std::string marker_url = url_ + ".handoff/pending/" + list_names(url_ + ".handoff/pending/").at(0);
+  ASSERT_OK(run_until_error(kTaskCount - 1, 8, [&](size_t index) { return export_task(index + 1); }));
+  EXPECT_EQ(list_names(url_ + ".handoff/pending/").size(), 1);
+  // As if its worker had stopped after the bundle.
+  ASSERT_OK(storage_->write_object(marker_url, ""));
+  const std::vector<pb::ExportReceipt> receipts = get_value(get_location().abort_lower_exports(2, lease_us_));
+  ASSERT_EQ(receipts.size(), kTaskCount);
+  for (size_t index = 0; index < kTaskCount; ++index) EXPECT_EQ(receipts[index].sequence(), index);
+  EXPECT_THAT(get_value(get_location().read_receipts(2)), IsEmpty());
+  ASSERT_OK(get_location().remove_receipts(2));
+  EXPECT_THAT(get_value(get_location().read_receipts()), IsEmpty());
+}
+
 TEST_P(ExportTest, RefusesARecordOfAnUnknownFormat) {
   ASSERT_OK(export_result({}));
   pb::ExportRecord record;
@@ -145,7 +167,7 @@ using ExportRequestTest = ExportFixture;
 INSTANTIATE_TEST_SUITE_P(Backends, ExportRequestTest, testing::Values("minio"), get_backend_name);
 
 TEST_P(ExportRequestTest, CountsTheRequestsOfExportsAndOfAResume) {
-  constexpr size_t kTaskCount = 35;
+  constexpr size_t kTaskCount = kReceiptsPerBundle + 3;
   use_proxy();
   Exporter exporter(storage_);
   std::vector<ResultPath> results;
@@ -154,10 +176,10 @@ TEST_P(ExportRequestTest, CountsTheRequestsOfExportsAndOfAResume) {
     ASSERT_OK(exporter.export_results(make_order(source), std::array{make_file("bytes").get()}, lease_us_));
     results.push_back({source.task_name + "/out"});
   }
-  EXPECT_EQ(take_requests().size(), 9 * kTaskCount + kTaskCount / 16);
+  EXPECT_EQ(take_requests().size(), 10 * kTaskCount + 2);
   const std::vector<pb::ExportReceipt> receipts = get_value(get_location().read_receipts());
-  // The listings of the records and of the bundles, one bundle, and the receipts that it lacks.
-  EXPECT_EQ(take_requests().size(), 16 + 1 + 1 + kTaskCount % 16);
+  // The listings of the markers and of the bundles, one bundle, and the receipts that it lacks.
+  EXPECT_EQ(take_requests().size(), 2 + 1 + 3);
   const auto versions = get_value(get_location().read_result_versions(results));
   EXPECT_EQ(take_requests().size(), 1);
   ASSERT_EQ(receipts.size(), kTaskCount);

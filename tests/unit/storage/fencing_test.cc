@@ -156,8 +156,8 @@ TEST_P(S3FencingTest, PausedExportDeletesNoKeyOfItsSuccessor) {
   lease_us_ = 2 * kSecond;
   const std::string newer = pack_files({"a", "b"});
   ASSERT_OK(export_result({.sequence = 1, .contents = newer, .is_directory = true}));
-  // Its eighth request lists the keys, of which `b` is surplus.
-  ASSERT_TRUE(interrupt_export({.sequence = 2, .contents = pack_files({"a"}), .is_directory = true}, 7, [&] {
+  // Its ninth request lists the keys, of which `b` is surplus.
+  ASSERT_TRUE(interrupt_export({.sequence = 2, .contents = pack_files({"a"}), .is_directory = true}, 8, [&] {
     EXPECT_OK(export_result({.sequence = 3, .contents = newer, .is_directory = true}));
   }));
   EXPECT_EQ(get_value(get_location().hash_result({"task/out", true})).checksum, hash_bytes(newer));
