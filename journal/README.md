@@ -90,6 +90,7 @@ describes the present.
 | [dashboard-eta](dashboard-eta.md) | Estimating when a job ends |
 | [dashboard-failover](dashboard-failover.md) | One token for a group, following its leader, and a log that never blocks |
 | [private-files](private-files.md) | File modes, and cleanup under Slurm |
+| [external-inputs](external-inputs.md) | Declaring what tasks read outside the sandbox, in place of searching for paths |
 
 ## Measurements
 

@@ -103,7 +103,7 @@ def _format_toml_value(value: object, key: list[str], is_toml_job: bool) -> str:
         return "[" + ", ".join(_format_toml_value(element, [*key, ""], is_toml_job) for element in value) + "]"
     if isinstance(value, os.PathLike):
         value = _to_text(_to_absolute_path(value))
-        if key[0] == "files" and is_toml_job:
+        if key[0] in ("files", "external") and is_toml_job:
             value = value.replace("{", "{{").replace("}", "}}")
     return _format_toml_string(value) if isinstance(value, str | bytes) else json.dumps(value)
 

@@ -79,6 +79,19 @@ def _format_line(keys: Mapping[str, Any]) -> bytes:
     return json.dumps(keys, ensure_ascii=False, separators=(",", ":")).encode("utf-8", "surrogateescape") + b"\n"
 
 
+def _add_entry(entries: dict[str, str], kind: str, name: str, path: str | os.PathLike[str]) -> None:
+    """Adds the absolute form of `path`, or a URL as it is. `kind` is for errors."""
+    if name in entries:
+        raise ValueError(f"duplicate {kind} name {name!r}, first used for path {entries[name]}")
+    values = _convert_arguments(f"{kind} {name!r}", {"name": name, "path": path})
+    if not isinstance(values.get("path"), str) or not values["path"]:
+        raise ValueError(f"{kind} {name!r}, argument 'path': expected a path and got {path!r}")
+    if isinstance(path, os.PathLike) and re.match(r"(s3|https?|file):/", values["path"]):
+        raise ValueError(f"{kind} {name!r}, argument 'path': pass a URL as a str, and not as {path!r}")
+    is_url = re.match(r"[A-Za-z][A-Za-z0-9+.-]*://", values["path"])
+    entries[name] = values["path"] if is_url else _to_text(Path(os.fsdecode(path)).absolute())
+
+
 class Job:
     """A graph of tasks. Parameters have the names and meanings of the job file's keys; None selects the default."""
 
@@ -90,6 +103,7 @@ class Job:
         max_failed_tasks: int | None = None,
         hold_on_failure: str | float | None = None,
         env: Mapping[str, str] | None = None,
+        external: Mapping[str, str | os.PathLike[str]] | None = None,
         store: str | Literal[False] | None = None,
     ) -> None:
         keys = {
@@ -103,22 +117,23 @@ class Job:
         self._keys = _convert_arguments(f"job {name!r}", keys)
         self._files: dict[str, str] = {}
         self._task_lines: list[bytes] = []
+        if external is not None:
+            self._keys["external"] = {}
+            for entry_name, path in external.items():
+                self.add_external(entry_name, path)
 
     def add_file(self, name: str, path: str | os.PathLike[str]) -> str:
         """Declares a file or a directory, and returns its value for `inputs`. A local `path` is resolved now.
 
         A URL must be a str, because Path reduces its two slashes to one.
         """
-        if name in self._files:
-            raise ValueError(f"duplicate file name {name!r}, first used for path {self._files[name]}")
-        values = _convert_arguments(f"file {name!r}", {"name": name, "path": path})
-        if not isinstance(values.get("path"), str) or not values["path"]:
-            raise ValueError(f"file {name!r}, argument 'path': expected a path and got {path!r}")
-        if isinstance(path, os.PathLike) and re.match(r"(s3|https?|file):/", values["path"]):
-            raise ValueError(f"file {name!r}, argument 'path': pass a URL as a str, and not as {path!r}")
-        is_url = re.match(r"[A-Za-z][A-Za-z0-9+.-]*://", values["path"])
-        self._files[name] = values["path"] if is_url else _to_text(Path(os.fsdecode(path)).absolute())
+        _add_entry(self._files, "file", name, path)
         return f"files/{name}"
+
+    def add_external(self, name: str, path: str | os.PathLike[str]) -> str:
+        """Declares a path or a URL that tasks read in place, and returns its value for `inputs`, as add_file does."""
+        _add_entry(self._keys.setdefault("external", {}), "external input", name, path)
+        return f"external/{name}"
 
     def add_task(
         self,

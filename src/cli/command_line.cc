@@ -278,9 +278,9 @@ class CommandLine {
     command->add_flag("--verify", job_.verifies_results, "Read every result, instead of trusting its size and version")
         ->needs(resume);
     add_discard_option(command)->needs(results);
-    add_variable_choice(command, "--ignore-env", VariableChoice::kIgnore,
-                        "Keep results although these variables of the workers, or the files that these columns name, "
-                        "have changed, as in NODE,SITE_*. DIR remembers names")
+    add_variable_choice(
+        command, "--ignore-env", VariableChoice::kIgnore,
+        "Keep results although these variables of the workers have changed, as in NODE,SITE_*. DIR remembers names")
         ->needs(resume);
     add_variable_choice(command, "--rerun-env", VariableChoice::kRerun,
                         "Recompute results if these variables of the workers have changed. DIR remembers names")

@@ -13,6 +13,8 @@
 #include "cli/process.h"
 #include "cli/progress.h"
 #include "client/collector.h"
+#include "client/external_checks.h"
+#include "client/external_fingerprints.h"
 #include "client/held_job.h"
 #include "client/result_directory.h"
 #include "client/resume.h"
@@ -56,15 +58,8 @@ void print_resume_plan(const ResumedJob& resumed, const ResultStore& store) {
     print_notice(fmt::format("results are outdated because the workers' environment has changed in {}",
                              fmt::join(resumed.changed_variables, ",")));
   }
-  if (!resumed.changed_files.empty()) {
-    const ChangedFile& file = *resumed.changed_files.begin();
-    print_notice(
-        fmt::format("results are outdated because of {} changes outside the job's files: for example, {}{}",
-                    resumed.changed_files.size(), file.description,
-                    file.variable.empty()
-                        ? ""
-                        : fmt::format("; if no result depends on that, --ignore-env {} keeps them", file.variable)));
-  }
+  if (!resumed.outside_causes.empty())
+    print_notice(fmt::format("results are outdated because {}", *resumed.outside_causes.begin()));
   if (!resumed.unrelated_results.empty()) {
     print_notice(fmt::format("{} results of earlier jobs, such as {}, are not part of this job and are not removed",
                              resumed.unrelated_results.size(), store.locate_result(resumed.unrelated_results.front())));
@@ -92,8 +87,8 @@ void date_unselected_results(const CompiledJob& job, const fs::path& directory) 
   if (job.complete_graph == nullptr || directory.empty()) return;
   Manifest manifest;
   DirectoryStore store(directory);
-  const absl::StatusOr<ResumedJob> resumed =
-      plan_resume({.graph = job.complete_graph}, store, &manifest, {.verifies_results = false});
+  const absl::StatusOr<ResumedJob> resumed = plan_resume(
+      {.graph = job.complete_graph, .has_resolved_fingerprints = true}, store, &manifest, {.verifies_results = false});
   const absl::Status status = resumed.ok() ? record_kept_results(*resumed, store, &manifest) : resumed.status();
   if (!status.ok())
     print_notice(fmt::format("warning: cannot date the results outside --only: {}", get_message(status)));
@@ -242,7 +237,10 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   const std::jthread notice = schedule_notice("computing the checksums of the results");
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, store, manifest, options));
   print_choices(resumed.choices);
-  const absl::Status choice_status = check_variables_chosen(resumed);
+  absl::Status choice_status =
+      check_external_table(job, resumed.skipped_task_count > 0 || options.held_job, print_notice);
+  choice_status.Update(check_variables_chosen(resumed));
+  choice_status.Update(check_external_inputs_present(*resumed.job.graph));
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(choice_status);
   print_resume_plan(resumed, store);
   if (options.held_job && arguments.is_dry_run) {
@@ -270,16 +268,33 @@ absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common
   HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client->poll_status(prepared.claim->get_record().job, 0));
   HANDOFF_RETURN_IF_ERROR(check_original_directory(status, arguments.results_directory, *prepared.manifest));
+  const CompiledJob& job = prepared.resumed.job;
   ResumeOptions options{.choices = arguments.variable_choices};
   HANDOFF_ASSIGN_OR_RETURN(options.held_job, fetch_job_records(*client, status));
-  options.held_job->is_running = true;
   const bool needs_worker = !prepared.manifest->environments.empty() || options.held_job->environment.is_known();
   if (needs_worker) {
     HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
   }
-  return JobComparison{
-      check_live_job_current(prepared.resumed.job, arguments.results_directory, *prepared.manifest, options),
-      needs_worker && !options.environment.is_known()};
+  JobComparison comparison{.lacks_worker = needs_worker && !options.environment.is_known()};
+  if (!job.graph->get_data().external_records.empty()) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::OutsideState state, fetch_outside_state(*client, status.id()));
+    comparison.status = check_live_versions(*job.graph, *prepared.manifest, status.id(), state);
+  }
+  comparison.status.Update(check_live_job_current(job, *prepared.manifest, options));
+  return comparison;
+}
+
+// Refuses to attach to the job of `claim` if that has results and `job` does not say what they were made from.
+absl::Status check_attached_table(const CompiledJob& job, const ResultClaim& claim, const Manifest& manifest) {
+  const uint64_t token = claim.get_record().token;
+  const auto is_own_result = [&](const auto& entry) {
+    return entry.second.job.token == token || manifest.is_kept(token, entry.second);
+  };
+  const absl::Status status =
+      check_external_table(job, std::ranges::any_of(manifest.results, is_own_result), print_notice);
+  return add_context(
+      status, fmt::format("job {0} is the same job and has not ended; `handoff collect {0} --results DIR` continues it",
+                          claim.get_record().job));
 }
 
 // The submitter's claim has excluded other jobs since the submit. The claim of a collector, which has no definition,
@@ -312,6 +327,8 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   const CompiledJob& job = prepared.resumed.job;
   HANDOFF_RETURN_IF_ERROR(check_store(job.graph->get_store_url(), print_notice));
   const fs::path& directory = arguments.results_directory;
+  if (directory.empty()) HANDOFF_RETURN_IF_ERROR(check_external_inputs_present(*job.graph));
+  HANDOFF_RETURN_IF_ERROR(check_external_overlap(job, directory));
   if (directory.empty()) return prepared;
   prepared.store = std::make_unique<DirectoryStore>(directory);
   ResultStore& store = *prepared.store;
@@ -332,6 +349,8 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
       return prepare_job(common, arguments, std::move(prepared.resumed.job));
     }
     Manifest& manifest = *prepared.manifest;
+    HANDOFF_RETURN_IF_ERROR(check_attached_table(job, *prepared.claim, manifest));
+    HANDOFF_RETURN_IF_ERROR(resolve_fingerprints(manifest, directory, std::nullopt, &prepared.resumed.job).status());
     HANDOFF_ASSIGN_OR_RETURN(prepared.comparison, compare_attached_job(common, arguments, prepared));
     HANDOFF_RETURN_IF_ERROR(prepared.claim->update_upload_paths(record.upload_paths));
     HANDOFF_RETURN_IF_ERROR(ResultDirectory::append_lines(
@@ -354,7 +373,11 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   if (arguments.resume || (job.complete_graph != nullptr && !prepared.manifest->results.empty())) {
     const auto plan_job = arguments.resume ? resume_job : plan_selection;
     HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_job(common, arguments, job, store, prepared.manifest.get()));
+  } else {
+    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed.declaration_lines,
+                             resolve_fingerprints(*prepared.manifest, directory, std::nullopt, &prepared.resumed.job));
   }
+  HANDOFF_RETURN_IF_ERROR(check_external_inputs_present(*job.graph));
   for (const ClaimRecord& other_claim : other_claims)
     HANDOFF_RETURN_IF_ERROR(check_concurrent_job(job, *prepared.manifest, other_claim));
   HANDOFF_RETURN_IF_ERROR(
@@ -380,8 +403,9 @@ CommandResult print_remaining_tasks(const CommonArguments& common, const JobArgu
   Manifest manifest;
   DirectoryStore store(arguments.results_directory);
   HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, resume_job(common, arguments, *job, store, &manifest));
-  const absl::Status path_status =
+  absl::Status path_status =
       check_result_paths(arguments.results_directory, manifest, list_results(*job->graph), list_sources(*job));
+  path_status.Update(check_external_overlap(*job, arguments.results_directory));
   if (!path_status.ok()) print_notice(fmt::format("the resume would be refused: {}", get_message(path_status)));
   pb::DryRun dry_run;
   dry_run.set_current_result_count(resumed.current_result_count);
@@ -496,6 +520,8 @@ absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash
     return absl::InvalidArgumentError(fmt::format("expected one job file and got {}", arguments.job.size()));
   HANDOFF_ASSIGN_OR_RETURN(CompiledJob job, load_job_file(arguments.job[0], options));
   for (const std::string& warning : job.warnings) print_notice("warning: " + warning);
+  // A resume decides later between the warning and a refusal.
+  if (!arguments.resume) HANDOFF_RETURN_IF_ERROR(check_external_table(job, /*keeps_work=*/false, print_notice));
   return select_arrays(std::move(job), arguments.selected_arrays);
 }
 

@@ -9,6 +9,7 @@
 #include "cli/cli.pb.h"
 #include "cli/commands.h"
 #include "cli/printer.h"
+#include "client/external_checks.h"
 #include "client/manifest.h"
 #include "client/reproduction.h"
 #include "client/result_claim.h"
@@ -109,6 +110,7 @@ class Reproducer {
     HANDOFF_RETURN_IF_ERROR(make_directories(get_download_directory()));
     HANDOFF_RETURN_IF_ERROR(remove_recursively(arguments_.directory / "work"));
     HANDOFF_RETURN_IF_ERROR(install_inputs());
+    HANDOFF_RETURN_IF_ERROR(link_external_inputs());
     HANDOFF_RETURN_IF_ERROR(write_scripts());
     HANDOFF_RETURN_IF_ERROR(remove_recursively(get_download_directory()));
     pb::ReproducedTask reproduced;
@@ -208,6 +210,17 @@ class Reproducer {
     return absl::OkStatus();
   }
 
+  absl::Status link_external_inputs() const {
+    for (const pb::ExternalInput& input : spec_.external_inputs()) {
+      if (!has_link(input)) continue;
+      const fs::path path = arguments_.directory / "work" / get_link_path(input);
+      HANDOFF_RETURN_IF_ERROR(make_directories(path.parent_path()));
+      if (::symlink(input.source().location().c_str(), path.c_str()) != 0)
+        return make_errno_status(errno, "cannot create " + path.string());
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status write_scripts() const {
     const fs::path& directory = arguments_.directory;
     pb::AttemptId id;
@@ -278,6 +291,8 @@ CommandResult run_reproduce_command(const CommonArguments& common, const JobArgu
     return report_invalid_job(
         absl::NotFoundError(fmt::format("{} has no task named {}", job_arguments.job[0], arguments.task)));
   }
+  if (const absl::Status status = check_external_inputs_present(*job->graph, *task); !status.ok())
+    return report_invalid_job(status);
   return Reproducer(common, job_arguments, arguments, *job, *task).run();
 }
 

@@ -47,7 +47,7 @@ std::string CheckRecorder::format_lines(const pb::ClientReply& reply) const {
     change_revision = std::max(change_revision, job_revision);
   for (const uint64_t fingerprint : reply.succeeded_checks()) {
     const auto record = manifest_.checks.find(fingerprint);
-    if (record == manifest_.checks.end() || record->second.token != job_.token || record->second.lacks_digests ||
+    if (record == manifest_.checks.end() || record->second.token != job_.token ||
         record->second.revision < std::min(revision, change_revision))
       lines += format_check_line(fingerprint, CheckRecord{revision, job_.token});
   }

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
+#include "job/external_table.h"
 #include "job/names.h"
 
 namespace handoff {
@@ -42,6 +43,17 @@ struct Definition {
     graph.for_each_column(task, [&](std::string_view name, std::string_view value) {
       add_part("column ", absl::AsciiStrToLower({name.data(), name.size()}), value);
     });
+    add_external_parts(graph.get_data(), task);
+  }
+
+  // One part per entry of [external].
+  void add_external_parts(const GraphData& data, TaskIndex task) {
+    std::map<std::string_view, uint64_t> hashes;
+    for (const uint32_t index : data.get_external_inputs(task)) {
+      const ExternalRecord& record = data.external_records[index];
+      hashes[get_entry_name(data, record)] += hash_external_input(data, record, record.version_hash);
+    }
+    for (const auto& [name, hash] : hashes) add_part("input external/", name, std::to_string(hash));
   }
 
   // Returns the digests by label.

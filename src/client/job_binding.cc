@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "base/utf8.h"
-#include "client/named_results.h"
 #include "client/result_directory.h"
 
 namespace handoff {
@@ -67,21 +66,18 @@ absl::Status check_unclaimed_job(const pb::JobStatus& status, JobKey job, const 
   return entry == jobs.end() && has_results_in_directory(status) ? describe_other_directory(status) : absl::OkStatus();
 }
 
-// Returns the elements of all pages of a listing of `job`. The members select it in a request and in a reply.
-template <typename Element>
-absl::StatusOr<std::vector<Element>> fetch_listing(
-    SchedulerClient& client, JobId job, pb::ListRequest* (pb::ClientRequest::*select_request)(),
-    const google::protobuf::RepeatedPtrField<Element>& (pb::ClientReply::*get_page)() const) {
-  std::vector<Element> elements;
+// Calls `add_page` with each page of a listing of `job`. `select_request` selects the listing.
+absl::Status fetch_listing(SchedulerClient& client, JobId job, pb::ListRequest* (pb::ClientRequest::*select_request)(),
+                           absl::FunctionRef<void(const pb::ClientReply&)> add_page) {
   pb::ClientRequest request;
   pb::ListRequest& listing = *(request.*select_request)();
   listing.set_job(job);
   do {
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
-    std::ranges::copy((reply.*get_page)(), std::back_inserter(elements));
+    add_page(reply);
     listing.set_offset(reply.next_offset());
   } while (listing.offset() != 0);
-  return elements;
+  return absl::OkStatus();
 }
 
 absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& binding) {
@@ -96,13 +92,13 @@ absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& 
 }
 
 // For a job that was submitted without a results directory.
-absl::Status record_external_files(SchedulerClient& client, JobKey job, const ResultClaim& claim,
-                                   const fs::path& directory, Manifest* manifest) {
-  HANDOFF_ASSIGN_OR_RETURN(std::vector<pb::ExternalFile> files, fetch_external_files(client, job.job));
-  HANDOFF_RETURN_IF_ERROR(mark_undelivered_results(directory, claim.get_record().result_paths, &files));
+absl::Status record_outside_state(SchedulerClient& client, const pb::JobStatus& status, const fs::path& directory,
+                                  Manifest* manifest) {
+  const uint64_t token = shorten_token(status.token());
+  if (manifest->outside.submits.contains(token)) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const pb::OutsideState state, fetch_outside_state(client, status.id()));
   return ResultDirectory::append_lines(directory, manifest, [&] {
-    return format_missing_lines(job.token, {.paths = list_missing_paths(files, *manifest)}) +
-           format_external_lines(job.token, files, *manifest);
+    return manifest->outside.format_submit_lines(token, status.submitted_at_unix_ms() * 1'000'000, state);
   });
 }
 
@@ -150,12 +146,19 @@ absl::Status check_original_directory(const pb::JobStatus& status, const fs::pat
 }
 
 absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job) {
-  return fetch_listing<std::string>(client, job, &pb::ClientRequest::mutable_results, &pb::ClientReply::result_paths);
+  std::vector<std::string> paths;
+  HANDOFF_RETURN_IF_ERROR(
+      fetch_listing(client, job, &pb::ClientRequest::mutable_results, [&](const pb::ClientReply& page) {
+        paths.insert(paths.end(), page.result_paths().begin(), page.result_paths().end());
+      }));
+  return paths;
 }
 
-absl::StatusOr<std::vector<pb::ExternalFile>> fetch_external_files(SchedulerClient& client, JobId job) {
-  return fetch_listing<pb::ExternalFile>(client, job, &pb::ClientRequest::mutable_external_files,
-                                         &pb::ClientReply::external_files);
+absl::StatusOr<pb::OutsideState> fetch_outside_state(SchedulerClient& client, JobId job) {
+  pb::OutsideState state;
+  HANDOFF_RETURN_IF_ERROR(fetch_listing(client, job, &pb::ClientRequest::mutable_outside_state,
+                                        [&](const pb::ClientReply& page) { state.MergeFrom(page.outside_state()); }));
+  return state;
 }
 
 pb::ClientRequest JobBinding::make_collect_request() const {
@@ -227,7 +230,7 @@ absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs
   // Only the submitter's claim has a definition. A held job can now be taken over from this directory.
   if (binding.claim->get_record().definition_digest == 0 &&
       (!has_job_ended(status) || (is_job_held(status) && !manifest->is_superseded.contains(binding.job))))
-    HANDOFF_RETURN_IF_ERROR(record_external_files(client, binding.job, *binding.claim, directory, manifest.get()));
+    HANDOFF_RETURN_IF_ERROR(record_outside_state(client, status, directory, manifest.get()));
   binding.is_read_only = is_unclaimed && has_job_ended(status);
   if (has_job_ended(status)) return binding;
   if (overwrite) HANDOFF_RETURN_IF_ERROR(check_overwritten_paths(client, binding));

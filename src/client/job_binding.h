@@ -38,7 +38,8 @@ absl::Status check_original_directory(const pb::JobStatus& status, const std::fi
 // Returns TASK/OUTPUT for each result of `job`, or nothing once it has ended.
 absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job);
 
-absl::StatusOr<std::vector<pb::ExternalFile>> fetch_external_files(SchedulerClient& client, JobId job);
+// Empty once the job has ended.
+absl::StatusOr<pb::OutsideState> fetch_outside_state(SchedulerClient& client, JobId job);
 
 // Binds the job of `status`, which has `claim`.
 absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,

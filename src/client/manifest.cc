@@ -92,43 +92,13 @@ void parse_environment_line(const Fields& fields, Manifest* manifest) {
   }
 }
 
-void parse_external_line(const Fields& fields, Manifest* manifest) {
-  ExternalFileState state;
-  if (std::string path;
-      fields[0] == "external" &&
-      (fields.size() == 5 || (fields.size() == 6 && absl::SimpleHexAtoi(fields[4], &state.content_digest))) &&
-      absl::SimpleAtoi(fields[1], &state.size_bytes) && absl::SimpleAtoi(fields[2], &state.modified_at_ns) &&
-      absl::CUnescape(fields[3], &path)) {
-    state.first_result_index = manifest->result_line_count;
-    ExternalFileState& previous = manifest->external_files.try_emplace(path, state).first->second;
-    state.first_result_index = previous.first_result_index;
-    state.revision = previous.matches(state) ? previous.revision : ++manifest->external_revision;
-    state.is_first_delivery =
-        previous.matches(state) ? previous.is_first_delivery : previous.size_bytes == kUndeliveredResult;
-    previous = state;
-    if (!path.starts_with('/')) manifest->spellings[path][state.revision] = state.modified_at_ns;
-  }
+void parse_supplied_line(const Fields& fields, Manifest* manifest) {
   SuppliedTask task;
   if (uint64_t token = 0; fields.size() == 5 && fields[0] == "supplied" && absl::SimpleHexAtoi(fields[1], &token) &&
                           absl::SimpleHexAtoi(fields[2], &task.token)) {
     for (const absl::string_view digits : absl::StrSplit(fields[3], ',')) {
       if (absl::SimpleHexAtoi(digits, &task.fingerprint)) manifest->supplied_tasks[token].push_back(task);
     }
-  }
-  if (uint64_t token = 0; fields.size() == 3 && fields[0] == "submitted" && absl::SimpleHexAtoi(fields[1], &token))
-    manifest->external_revisions_at_submit[token] = manifest->external_revision;
-}
-
-void parse_missing_line(const Fields& fields, Manifest* manifest) {
-  uint64_t token = 0;
-  std::string path;
-  if (fields.size() != 5 || fields[0] != "missing" || !absl::SimpleHexAtoi(fields[1], &token) ||
-      !absl::CUnescape(fields[3], &path))
-    return;
-  MissingFiles& files = manifest->missing_files[token];
-  files.paths.insert(std::move(path));
-  for (const absl::string_view digits : absl::StrSplit(fields[2], ',')) {
-    if (uint64_t fingerprint = 0; absl::SimpleHexAtoi(digits, &fingerprint)) files.fingerprints.insert(fingerprint);
   }
 }
 
@@ -141,14 +111,13 @@ void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest)
     return;
   }
   digest.token = manifest->last_token;
-  digest.is_from_rollback = !is_first && digest.token == previous.token;
   if (is_change) {
     manifest->change_revisions[digest.token] = digest.revision;
     manifest->changed_fingerprints[digest.token].emplace_back(digest.revision, static_cast<uint32_t>(fingerprint));
   }
   const bool has_same_environment =
       manifest->get_environment(digest.token).hash == manifest->get_environment(previous.token).hash &&
-      manifest->get_external_revision(digest.token) == manifest->get_external_revision(previous.token);
+      manifest->outside.get_submit(digest.token).revision == manifest->outside.get_submit(previous.token).revision;
   digest.is_nondeterministic =
       previous.is_nondeterministic || digest.digest == 0 || (is_change && has_same_environment);
   previous = digest;
@@ -183,8 +152,8 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
   parse_environment_line(fields, manifest);
-  parse_external_line(fields, manifest);
-  parse_missing_line(fields, manifest);
+  manifest->outside.parse_line(fields);
+  parse_supplied_line(fields, manifest);
   parse_ancestors_line(fields, manifest);
   parse_versions_line(fields, manifest);
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, *manifest, &job)) {
@@ -221,8 +190,9 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   if (fields.size() == 5 && (fields[0] == "checked" || fields[0] == "check") &&
       absl::SimpleHexAtoi(fields[1], &fingerprint)) {
     CheckRecord& check = manifest->checks[fingerprint];
-    check.lacks_digests = fields[0] == "check";
-    if (!absl::SimpleAtoi(fields[2], &check.revision) || !absl::SimpleHexAtoi(fields[3], &check.token))
+    // Releases up to 0.4.0 wrote `check`, without the digests of the outputs that the task had read.
+    if (fields[0] == "check" || !absl::SimpleAtoi(fields[2], &check.revision) ||
+        !absl::SimpleHexAtoi(fields[3], &check.token))
       manifest->checks.erase(fingerprint);
   }
   ResultRecord record;
@@ -268,11 +238,6 @@ const EnvironmentRecord& Manifest::get_environment(uint64_t token) const {
   static const EnvironmentRecord kUnknown;
   const auto entry = environments.find(token);
   return entry == environments.end() ? kUnknown : entry->second;
-}
-
-uint64_t Manifest::get_external_revision(uint64_t token) const {
-  const auto entry = external_revisions_at_submit.find(token);
-  return entry == external_revisions_at_submit.end() ? 0 : entry->second;
 }
 
 bool has_entry(const fs::path& path) {
@@ -362,47 +327,6 @@ std::string format_choice_lines(const VariableChoices& choices, const Manifest& 
   for (const auto& [name, choice] : choices) {
     if (!is_variable_pattern(name) && find_variable_choice(manifest.choices, name) != choice)
       lines += fmt::format("choice\t{}\t{}\n", format_choices({{name, choice}}), kEndField);
-  }
-  return lines;
-}
-
-std::string format_external_lines(uint64_t token, const std::vector<pb::ExternalFile>& files,
-                                  const Manifest& manifest) {
-  std::string lines;
-  for (const pb::ExternalFile& file : files) {
-    if (file.size_bytes() == kAbsentCommandPath) continue;
-    const auto entry = manifest.external_files.find(file.path());
-    // The last state of a deleted file shows whether it returns unchanged.
-    if (entry != manifest.external_files.end() && ExternalFileState::from_proto(file).is_absent()) continue;
-    if (entry != manifest.external_files.end() && entry->second.size_bytes == file.size_bytes() &&
-        entry->second.modified_at_ns == file.modified_at_ns() &&
-        (file.content_digest() == 0 || file.content_digest() == entry->second.content_digest)) {
-      continue;
-    }
-    lines += fmt::format("external\t{}\t{}\t{}\t{:x}\t{}\n", file.size_bytes(), file.modified_at_ns(),
-                         absl::Utf8SafeCEscape(file.path()), file.content_digest(), kEndField);
-  }
-  if (lines.empty() && manifest.external_revision == 0) return lines;
-  return lines + fmt::format("submitted\t{:016x}\t{}\n", token, kEndField);
-}
-
-std::set<std::string> list_missing_paths(const std::vector<pb::ExternalFile>& files, const Manifest& manifest) {
-  std::set<std::string> paths;
-  for (const pb::ExternalFile& file : files) {
-    const auto entry = manifest.external_files.find(file.path());
-    if (entry != manifest.external_files.end() && !entry->second.is_absent() &&
-        ExternalFileState::from_proto(file).is_absent())
-      paths.insert(file.path());
-  }
-  return paths;
-}
-
-std::string format_missing_lines(uint64_t token, const MissingFiles& files) {
-  std::string lines;
-  std::string fingerprints = fmt::format("{:016x}", fmt::join(files.fingerprints, ","));
-  for (const std::string& path : files.paths) {
-    lines += fmt::format("missing\t{:016x}\t{}\t{}\t{}\n", token, std::exchange(fingerprints, ""),
-                         absl::Utf8SafeCEscape(path), kEndField);
   }
   return lines;
 }

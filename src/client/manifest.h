@@ -14,8 +14,8 @@
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "client/outside_records.h"
 #include "client/variable_choices.h"
-#include "job/external_inputs.h"
 #include "protocol/environment.h"
 #include "protocol/ids.h"
 
@@ -62,15 +62,13 @@ struct DigestRecord {
   uint64_t digest = 0;               // 0: unknown.
   uint64_t revision = 0;             // Of the manifest when it got `digest`. 0 for a first one up to release 0.4.0.
   uint64_t token = 0;                // Of the job that recorded `digest`.
-  bool is_nondeterministic = false;  // It has changed although neither the environment nor an external file had.
+  bool is_nondeterministic = false;  // It has changed although neither the environment nor OutsideRecords had.
   bool is_only_checked = false;      // No result has been made from these outputs, so no rerun has to reproduce them.
-  bool is_from_rollback = false;     // The job with `token` has replaced a digest of its own.
 };
 
 struct CheckRecord {
-  uint64_t revision = 0;       // As in ResultRecord.
-  uint64_t token = 0;          // Of the job in which the check succeeded.
-  bool lacks_digests = false;  // Up to release 0.4.0, the digests of the outputs that a check read were not recorded.
+  uint64_t revision = 0;  // As in ResultRecord.
+  uint64_t token = 0;     // Of the job in which the check succeeded.
 };
 
 // The environment of the workers that ran the tasks of one job.
@@ -86,39 +84,10 @@ struct AssumedEnvironment {
   VariableChoices choices;
 };
 
-// The last recorded state of a pb::ExternalFile.
-struct ExternalFileState {
-  uint64_t size_bytes = 0;
-  int64_t modified_at_ns = 0;
-  uint32_t content_digest = 0;
-  uint64_t revision = 0;            // Manifest::external_revision after its last change. 0: it has never changed.
-  bool is_first_delivery = false;   // That change was from the size kUndeliveredResult.
-  uint64_t first_result_index = 0;  // The ResultRecord::index of the next result after the path's first record.
-
-  static ExternalFileState from_proto(const pb::ExternalFile& file) {
-    return {file.size_bytes(), file.modified_at_ns(), file.content_digest()};
-  }
-  // Whether the path named neither a regular file nor a directory with files.
-  bool is_absent() const { return modified_at_ns == 0; }
-  // Compares the contents if both are known, and otherwise the times. `other` is the later state.
-  bool matches(const ExternalFileState& other) const {
-    if (other.is_absent() || (is_absent() && other.modified_at_ns == kEmptyFileTime)) return true;
-    if (content_digest != 0 && other.content_digest != 0)
-      return size_bytes == other.size_bytes && content_digest == other.content_digest;
-    return size_bytes == other.size_bytes && modified_at_ns == other.modified_at_ns;
-  }
-};
-
-// A task whose outputs a resumed job has kept or adopted, although an ignored variable or file had changed since.
+// A task whose outputs a resumed job has kept or adopted, although an ignored variable had changed since.
 struct SuppliedTask {
   uint64_t token = 0;  // Of the job that ran it.
   uint64_t fingerprint = 0;
-};
-
-// The paths that had no data at the submit of a job, although they had some at an earlier one.
-struct MissingFiles {
-  std::set<std::string> paths;
-  std::set<uint64_t> fingerprints;  // Of the tasks that name one and were not skipped. Empty: none was skipped.
 };
 
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
@@ -136,13 +105,8 @@ struct Manifest {
   std::map<uint64_t, EnvironmentRecord> environments;           // By token.
   std::map<uint64_t, AssumedEnvironment> assumed_environments;  // By token.
   VariableChoices choices;                                      // Only names.
-  absl::flat_hash_map<std::string, ExternalFileState> external_files;  // By path.
-  uint64_t external_revision = 0;                                // Increases with each change of an external file.
-  std::map<uint64_t, uint64_t> external_revisions_at_submit;     // By token.
+  OutsideRecords outside;
   std::map<uint64_t, std::vector<SuppliedTask>> supplied_tasks;  // By the token of the resumed job.
-  std::map<uint64_t, MissingFiles> missing_files;                // By token.
-  // By make_spelling_key, the digest of each spelling by the `external_revision` from which it was recorded.
-  absl::flat_hash_map<std::string, std::map<uint64_t, int64_t>> spellings;
   uint64_t parsed_bytes = 0;
   uint64_t directory_id = 0;  // Random. 0: none is assigned yet.
   uint64_t result_line_count = 0;
@@ -163,8 +127,6 @@ struct Manifest {
   bool is_kept(uint64_t token, const ResultRecord& record) const;
   // The environment is unknown for a job of release 0.2.0, and for one that has recorded no result or check.
   const EnvironmentRecord& get_environment(uint64_t token) const;
-  // Returns `external_revision` at the submit of the job with `token`, or 0 if it is unknown.
-  uint64_t get_external_revision(uint64_t token) const;
 };
 
 // Returns whether `path` names anything, including a dangling symbolic link.
@@ -192,11 +154,6 @@ std::string format_environment_line(uint64_t token, std::string_view digests);
 std::string format_assumption_line(uint64_t token, const AssumedEnvironment& assumed);
 // Returns a line for each name in `choices` that `manifest` lacks or has with another choice.
 std::string format_choice_lines(const VariableChoices& choices, const Manifest& manifest);
-// Returns the lines by which `manifest` records that the job with `token` was submitted with `files`.
-std::string format_external_lines(uint64_t token, const std::vector<pb::ExternalFile>& files, const Manifest& manifest);
-// Returns the paths of `files` that have no data, and whose last record in `manifest` has some.
-std::set<std::string> list_missing_paths(const std::vector<pb::ExternalFile>& files, const Manifest& manifest);
-std::string format_missing_lines(uint64_t token, const MissingFiles& files);
 std::string format_supplied_lines(uint64_t token, const std::vector<SuppliedTask>& tasks);
 std::string format_overwrite_line(JobKey job);
 // Must precede the other lines of `job` in each append.

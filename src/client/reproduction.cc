@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/file.h"
+#include "client/external_fingerprints.h"
 #include "client/resume_plan.h"
 #include "job/failure_keys.h"
 #include "job/resumed_graph.h"
@@ -78,14 +79,15 @@ std::string hash_supplied_results(const JobGraph& graph) {
 
 }  // namespace
 
-absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex task,
+absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
                                                const std::filesystem::path& results_directory,
                                                const std::filesystem::path& download_directory) {
+  Manifest manifest;
+  if (!results_directory.empty()) HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &manifest));
+  HANDOFF_RETURN_IF_ERROR(resolve_fingerprints(manifest, results_directory, std::nullopt, &job).status());
   const JobGraph& graph = *job.graph;
   std::vector<bool> is_target(graph.get_task_count());
   is_target[task] = true;
-  Manifest manifest;
-  if (!results_directory.empty()) HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &manifest));
   HANDOFF_ASSIGN_OR_RETURN(const Manifest downloads, load_manifest(download_directory));
   HANDOFF_ASSIGN_OR_RETURN(Contents contents, find_current_results(graph, is_target, results_directory, manifest));
   const auto may_vary = [&](TaskIndex other) {

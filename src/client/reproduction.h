@@ -18,7 +18,7 @@ struct Reproduction {
 // the rest. As with --resume, all outputs of one producer come from one attempt, and a task that a used result descends
 // from must reproduce its outputs. If it has failed to, also in an earlier job for `download_directory`, the result is
 // recomputed. Writes nothing.
-absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex task,
+absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
                                                const std::filesystem::path& results_directory,
                                                const std::filesystem::path& download_directory);
 

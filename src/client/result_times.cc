@@ -11,16 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Unlike the change time, the birth time is unaffected by chmod, chown and ln. Returns 0 if the file system lacks it.
-int64_t get_delivery_time_ns(const fs::path& path) {
-  struct statx status;
-  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) != 0 ||
-      !(status.stx_mask & STATX_BTIME)) {
-    return 0;
-  }
-  return status.stx_btime.tv_sec * kNanosecondsPerSecond + status.stx_btime.tv_nsec;
-}
-
 // A task that runs again must stay older than the kept results that descend from it, though newer than its own inputs.
 std::vector<int64_t> compute_time_limits(const JobGraph& graph, const ResumePlan& plan,
                                          const std::map<ObjectIndex, ObjectContent>& kept_contents,
@@ -49,6 +39,15 @@ std::vector<int64_t> compute_time_limits(const JobGraph& graph, const ResumePlan
 }
 
 }  // namespace
+
+int64_t get_delivery_time_ns(const fs::path& path) {
+  struct statx status;
+  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) != 0 ||
+      !(status.stx_mask & STATX_BTIME)) {
+    return 0;
+  }
+  return status.stx_btime.tv_sec * kNanosecondsPerSecond + status.stx_btime.tv_nsec;
+}
 
 ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, const fs::path& results_directory,
                               std::map<ObjectIndex, ObjectContent>* kept_contents) {

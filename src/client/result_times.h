@@ -9,6 +9,10 @@
 
 namespace handoff {
 
+// Returns the birth time of the result `path`, which chmod, chown and ln leave unchanged, or 0 if the file system lacks
+// it.
+int64_t get_delivery_time_ns(const std::filesystem::path& path);
+
 struct ResultTimes {
   std::vector<int64_t> limits_ns;  // Empty, or JobGraph::get_output_time_limit_ns of each task.
   // By TASK/OUTPUT, the new modification times of the kept results that an input has become newer than.

@@ -9,10 +9,13 @@
 
 #include "client/complete_results.h"
 #include "client/definition_log.h"
-#include "client/named_results.h"
+#include "client/external_checks.h"
+#include "client/external_fingerprints.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "client/unselected_results.h"
+#include "job/names.h"
+#include "job/outside_state.h"
 #include "job/resumed_graph.h"
 #include "protocol/result_hash.h"
 
@@ -60,6 +63,8 @@ std::vector<uint32_t> list_kept_ancestors(const JobGraph& graph, const ResumePla
 absl::Status plan_takeover(const HeldJob& held_job, const JobGraph& graph, const ResumePlan& plan,
                            const Manifest& manifest, ResumedJob& resumed) {
   HeldJobTakeover takeover{held_job.token, plan.get_outdated_held_tasks()};
+  const int64_t recorded_ns = manifest.outside.get_submit(shorten_token(held_job.token)).submitted_at_ns;
+  resumed.held_since_ns = recorded_ns != 0 ? recorded_ns : held_job.submitted_at_ns;
   if (!resumed.supplied_tasks.empty()) {
     resumed.held_environment_line =
         format_environment_line(shorten_token(held_job.token), held_job.environment.format_text());
@@ -103,12 +108,13 @@ absl::Status check_results_absent(const JobGraph& graph, ResultStore& store) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, ResultStore& store, Manifest* manifest,
+absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Manifest* manifest,
                                        const ResumeOptions& options) {
-  const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
   const std::filesystem::path results_directory = store.get_directory();
   HANDOFF_RETURN_IF_ERROR(store.update_manifest(manifest));
-  if (options.verifies_results) HANDOFF_RETURN_IF_ERROR(check_paths_responsive(graph, results_directory));
+  HANDOFF_ASSIGN_OR_RETURN(std::string declaration_lines,
+                           resolve_fingerprints(*manifest, results_directory, options.held_job, &job));
+  const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
   std::vector<std::string> paths = list_results(graph);
   std::vector<std::string> other_paths = list_other_paths(paths, *manifest);
   paths.insert(paths.end(), other_paths.begin(), other_paths.end());
@@ -122,10 +128,11 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, ResultStore& stor
                      .manifest_bytes = manifest->parsed_bytes,
                      .choices = plan.get_choices(),
                      .changed_variables = plan.get_changed_variables(),
-                     .changed_files = plan.get_changed_files(),
+                     .outside_causes = plan.get_outside_causes(),
                      .supplied_tasks = plan.get_supplied_tasks(),
                      .definition_change_counts = plan.count_definition_changes(),
                      .version_lines = inventory.format_version_lines()};
+  resumed.declaration_lines = std::move(declaration_lines);
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
@@ -196,47 +203,32 @@ absl::StatusOr<std::set<std::string>> list_arrays_with_changed_ancestors(const J
 }
 
 absl::Status check_variables_chosen(const ResumedJob& resumed) {
-  std::set<std::string> names;
-  const ChangedFile* example = nullptr;
-  for (const ChangedFile& file : resumed.changed_files) {
-    if (file.lacks_choice && names.insert(file.variable).second && example == nullptr) example = &file;
-  }
-  if (example != nullptr) {
-    return absl::FailedPreconditionError(fmt::format(
-        "results may be outdated, because {0}. Pass --rerun-env {1} to recompute them if tasks read those files, "
-        "or --ignore-env {1} to keep them, also after every later change. The results directory remembers each name",
-        example->description, fmt::join(names, ",")));
-  }
-  names = resumed.changed_variables;
+  std::set<std::string> names = resumed.changed_variables;
   std::erase_if(names,
                 [&](const auto& name) { return find_variable_choice(resumed.choices, name) != VariableChoice::kNone; });
   if (names.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "results are outdated only because the workers' environment has changed in {}. Pass --ignore-env NAMES to keep "
       "them if no task depends on those variables, or --rerun-env NAMES to recompute them. The results directory "
-      "remembers each name",
-      fmt::join(names, ",")));
+      "remembers each name{}",
+      fmt::join(names, ","),
+      names.contains(std::string(kIndexVariable))
+          ? ". HANDOFF_TASK_INDEX has changed for the tasks that have another position in their array"
+          : ""));
 }
 
-absl::Status check_live_job_current(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                    const Manifest& manifest, const ResumeOptions& options) {
+absl::Status check_live_job_current(const CompiledJob& job, const Manifest& manifest, const ResumeOptions& options) {
   const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
-  OutsideChanges changes(graph, manifest, results_directory, merge_choices(options.choices, manifest.choices),
-                         options.held_job);
+  OutsideChanges changes(graph, manifest, merge_choices(options.choices, manifest.choices), options.held_job);
   changes.set_environment(options.environment);
   const HeldJob& live_job = options.held_job.value();
   const auto check_task = [&](TaskIndex task, uint64_t token) {
     if (!changes.has_change(task, token)) return absl::OkStatus();
-    std::string names = fmt::to_string(fmt::join(changes.list_changed_variables(task, token), ","));
-    std::string cause = "the workers' environment has changed in " + names;
-    if (const ExternalChange* change = changes.find_file_change(task, token)) {
-      names = ChangedFile(*change).variable;
-      cause = change->format_text();
-    }
-    return absl::FailedPreconditionError(
-        fmt::format("results of job {0} may be outdated, because {1}. To recompute them, resume once it has ended; "
-                    "`handoff cancel {0}` ends it now{2}",
-                    live_job.id, cause, names.empty() ? "" : ". To keep them, pass --ignore-env " + names));
+    const std::string names = fmt::to_string(fmt::join(changes.list_changed_variables(task, token), ","));
+    const std::string cause = "the workers' environment has changed in " + names;
+    if (const std::string* other_cause = changes.find_cause(task, token))
+      return describe_outdated_job(live_job.id, *other_cause);
+    return describe_outdated_job(live_job.id, cause, ". To keep them, pass --ignore-env " + names);
   };
   const uint64_t token = shorten_token(live_job.token);
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
@@ -254,10 +246,11 @@ absl::Status check_live_job_current(const CompiledJob& job, const std::filesyste
 absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStore& store, Manifest* manifest) {
   HANDOFF_RETURN_IF_ERROR(store.append_definitions(format_definitions(*resumed.job.graph)));
   const uint64_t planned_revision = manifest->revision;
+  const int64_t now_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  const pb::OutsideState state = list_outside_state(resumed.job.graph->get_data());
   return store.append_lines(manifest, [&] {
-    std::string lines = format_choice_lines(resumed.choices, *manifest) +
-                        format_missing_lines(token, find_missing_files(*resumed.job.graph, *manifest)) +
-                        format_external_lines(token, resumed.job.graph->list_external_files(), *manifest) +
+    std::string lines = format_choice_lines(resumed.choices, *manifest) + resumed.declaration_lines +
+                        manifest->outside.format_submit_lines(token, std::min(now_ns, resumed.held_since_ns), state) +
                         resumed.held_environment_line + format_supplied_lines(token, resumed.supplied_tasks);
     if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});
     if (!resumed.kept_indexes.empty()) {

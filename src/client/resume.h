@@ -25,9 +25,11 @@ struct ResumedJob {
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
   VariableChoices choices;      // These five are as in ResumePlan.
   std::set<std::string> changed_variables;
-  std::set<ChangedFile> changed_files;
+  std::set<std::string> outside_causes;
   std::vector<SuppliedTask> supplied_tasks;
   std::map<std::string, uint64_t> definition_change_counts;
+  std::string declaration_lines;      // From resolve_fingerprints.
+  int64_t held_since_ns = INT64_MAX;  // SubmitRecord::submitted_at_ns of the job that is taken over.
   std::string held_environment_line;  // The manifest may lack the environment that `supplied_tasks` refer to.
   uint64_t assumed_token = 0;         // As in AssumedEnvironment. 0: the plan needs no assumption.
   std::string version_lines;          // From ResultInventory.
@@ -36,7 +38,7 @@ struct ResumedJob {
 
 // Reduces `job` to the tasks that its ResumePlan runs. Writes no file, and updates `manifest`.
 // `options.explains_tasks` fills `explanations`.
-absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, ResultStore& store, Manifest* manifest,
+absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Manifest* manifest,
                                        const ResumeOptions& options = {});
 
 // Records the versions that the plan of `resumed` has verified, and dates the kept results of a directory as it says.
@@ -47,13 +49,12 @@ absl::Status record_kept_results(const ResumedJob& resumed, ResultStore& store, 
 absl::StatusOr<std::set<std::string>> list_arrays_with_changed_ancestors(const JobGraph& graph,
                                                                          const Manifest& manifest, ResultStore& store);
 
-// Fails, and names them, if a result is outdated by variables or paths for which the user has made no choice.
+// Fails, and names them, if a result is outdated by variables for which the user has made no choice.
 absl::Status check_variables_chosen(const ResumedJob& resumed);
 
-// Fails if `options.held_job`, a live job with the definition of `job`, was given other variables or external files
-// than a new submit would get, or keeps results that were. `manifest` is that of `results_directory`.
-absl::Status check_live_job_current(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                    const Manifest& manifest, const ResumeOptions& options);
+// Fails if `options.held_job`, a live job with the definition of `job`, was given other variables
+// than a new submit would get, or keeps results that were.
+absl::Status check_live_job_current(const CompiledJob& job, const Manifest& manifest, const ResumeOptions& options);
 
 // Records in `store` what later commands must know about `resumed`, which is about to be submitted with
 // `token`.

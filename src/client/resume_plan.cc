@@ -7,7 +7,6 @@
 #include <ranges>
 
 #include "client/definition_log.h"
-#include "client/unproven_checks.h"
 #include "job/resumed_graph.h"
 #include "protocol/result_hash.h"
 
@@ -39,7 +38,7 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultIn
     : graph_(graph),
       manifest_(manifest),
       choices_(merge_choices(options.choices, manifest.choices)),
-      outside_changes_(graph, manifest, inventory.get_store().get_directory(), choices_, options.held_job),
+      outside_changes_(graph, manifest, choices_, options.held_job),
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
       is_selected_(std::move(is_selected)),
@@ -47,13 +46,13 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultIn
   is_selected_.resize(graph.get_task_count(), true);
   find_records(inventory, options.inspects_all_results);
   if (options.reruns_checks) std::ranges::replace(check_states_, State::kCurrent, State::kUnrecorded);
-  compare_external_files();
+  find_outside_causes();
   if (options.verifies_results) verify_results(inventory, options.reads_all_results);
   select_skipped_tasks();
   if (compare_environments(options.environment)) select_skipped_tasks();
   collect_outside_changes();
   if (options.held_job) compare_held_job(*options.held_job);
-  find_supplied_tasks(inventory.get_store().get_directory(), options);
+  find_supplied_tasks(options);
   const auto has_changed = [&](TaskIndex task) { return !is_skipped_[task] && is_new_or_changed(task); };
   if (std::ranges::any_of(graph.get_topological_order(), has_changed) ||
       std::ranges::count(results_, State::kOtherFingerprint, &Result::state) > 0)
@@ -97,9 +96,6 @@ void ResumePlan::find_records(const ResultInventory& inventory, bool inspects_al
       result = {&entry->second, version->modified_at_ns, State::kCurrent};
     }
   }
-  for (const TaskIndex task : list_unproven_checks(graph_, manifest_)) {
-    if (!is_unneeded[task]) check_states_[task] = State::kUnrecorded;
-  }
 }
 
 void ResumePlan::for_each_record(State state, absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function) {
@@ -113,9 +109,9 @@ void ResumePlan::for_each_record(State state, absl::FunctionRef<void(TaskIndex, 
   }
 }
 
-void ResumePlan::compare_external_files() {
+void ResumePlan::find_outside_causes() {
   for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
-    if (outside_changes_.find_file_change(task, token) != nullptr) state = State::kOtherExternalFile;
+    if (outside_changes_.find_cause(task, token) != nullptr) state = State::kOutsideCause;
   });
 }
 
@@ -146,8 +142,8 @@ void ResumePlan::collect_outside_changes() {
     if (!is_skipped_[task]) name_sets.insert(&outside_changes_.list_changed_variables(task, token));
   });
   for (const std::set<std::string>* names : name_sets) changed_variables_.insert(names->begin(), names->end());
-  for_each_record(State::kOtherExternalFile, [&](TaskIndex task, uint64_t token, State&) {
-    if (!is_skipped_[task]) changed_files_.emplace(*outside_changes_.find_file_change(task, token));
+  for_each_record(State::kOutsideCause, [&](TaskIndex task, uint64_t token, State&) {
+    if (!is_skipped_[task]) outside_causes_.emplace(*outside_changes_.find_cause(task, token));
   });
 }
 
@@ -156,24 +152,20 @@ void ResumePlan::compare_held_job(const HeldJob& held_job) {
   for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
     const std::set<std::string>& names = outside_changes_.list_changed_variables(task, token);
     changed_variables_.insert(names.begin(), names.end());
-    const ExternalChange* change = is_skipped_[task] ? nullptr : outside_changes_.find_file_change(task, token);
-    if (change != nullptr) changed_files_.emplace(*change);
+    const std::string* change = is_skipped_[task] ? nullptr : outside_changes_.find_cause(task, token);
+    if (change != nullptr) outside_causes_.emplace(*change);
     if (change != nullptr || !names.empty()) outdated_held_tasks_.push_back(task);
   }
 }
 
 // Only the scheduler knows which tasks it adopts, so each one that it may adopt counts.
-void ResumePlan::find_supplied_tasks(const std::filesystem::path& results_directory, const ResumeOptions& options) {
-  if (list_chosen_variables(choices_, VariableChoice::kIgnore).empty() && manifest_.missing_files.empty()) return;
-  OutsideChanges all_changes(graph_, manifest_, results_directory, {}, options.held_job);
+void ResumePlan::find_supplied_tasks(const ResumeOptions& options) {
+  if (list_chosen_variables(choices_, VariableChoice::kIgnore).empty()) return;
+  OutsideChanges all_changes(graph_, manifest_, {}, options.held_job);
   all_changes.set_environment(assumed_token_ == 0 ? options.environment
                                                   : manifest_.get_environment(assumed_token_).digests);
   const auto add_task = [&](TaskIndex task, uint64_t token) {
-    // A file that was missing for that job, or for one that supplied it, may return.
-    const bool may_lack_file = manifest_.missing_files.contains(token) ||
-                               (!manifest_.missing_files.empty() && manifest_.supplied_tasks.contains(token));
-    if (may_lack_file || all_changes.has_change(task, token))
-      supplied_tasks_.push_back({token, graph_.get_fingerprint(task)});
+    if (all_changes.has_change(task, token)) supplied_tasks_.push_back({token, graph_.get_fingerprint(task)});
   };
   for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
     for (const ObjectIndex object : graph_.get_outputs(task)) {
@@ -255,7 +247,7 @@ bool ResumePlan::mark_changed_ancestors() {
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {
       const State state = results_[object].state;
-      if (!is_skipped_[task] && (state == State::kOtherEnvironment || state == State::kOtherExternalFile))
+      if (!is_skipped_[task] && (state == State::kOtherEnvironment || state == State::kOutsideCause))
         revision = UINT64_MAX;
     }
     for (const ObjectIndex input : graph_.get_inputs(task)) {
@@ -325,7 +317,7 @@ std::string ResumePlan::describe_outside_change(State state, TaskIndex task, uin
     return fmt::format("the workers' environment has changed in {}",
                        fmt::join(outside_changes_.list_changed_variables(task, token), ", "));
   }
-  return outside_changes_.find_file_change(task, token)->format_text();
+  return *outside_changes_.find_cause(task, token);
 }
 
 std::string ResumePlan::explain_task(TaskIndex task) const {
@@ -353,7 +345,7 @@ std::string ResumePlan::explain_task(TaskIndex task) const {
     case State::kOtherFingerprint:
       return fmt::format("result {} is outdated: {}", name, describe_change(task));
     case State::kOtherEnvironment:
-    case State::kOtherExternalFile:
+    case State::kOutsideCause:
       return fmt::format("result {} is outdated: {}", name,
                          describe_outside_change(results_[object].state, task, results_[object].record->job.token));
     case State::kModified:

@@ -13,19 +13,6 @@
 
 namespace handoff {
 
-// An ExternalChange that outlives the graph.
-struct ChangedFile {
-  std::string variable;  // Empty if --ignore-env does not apply.
-  std::string description;
-  bool lacks_choice = false;
-
-  explicit ChangedFile(const ExternalChange& change)
-      : variable(change.path.empty() ? "" : format_choice_name(change.variable)),
-        description(change.format_text()),
-        lacks_choice(change.lacks_choice) {}
-  auto operator<=>(const ChangedFile&) const = default;
-};
-
 struct ResumeOptions {
   std::optional<HeldJob> held_job;  // To be taken over.
   EnvironmentDigests environment;   // Of the present workers. If it is unknown, that of the latest results is assumed.
@@ -52,7 +39,7 @@ std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manife
 // (JobGraph::get_checks) if the manifest records its success. Each task either runs or has all the outputs that are
 // read supplied from one earlier attempt, so no consumer mixes two attempts of a producer. A task that runs again must
 // reproduce the outputs that current results and checks descend from; if it has failed to before, those are outdated.
-// So is everything that was made with another environment or from an earlier state of an external file.
+// So is everything that was made despite one of the OutsideChanges.
 class ResumePlan {
  public:
   // `inventory` has the results of `graph`, and gets any error. `graph`, `manifest` and `options` must outlive the
@@ -92,8 +79,8 @@ class ResumePlan {
   const VariableChoices& get_choices() const { return choices_; }
   // The inherited variables whose changes alone have outdated a result or a check. They may lack a choice.
   const std::set<std::string>& get_changed_variables() const { return changed_variables_; }
-  // The external files whose changes have outdated a result or a check.
-  const std::set<ChangedFile>& get_changed_files() const { return changed_files_; }
+  // The results of OutsideChanges::find_cause that have outdated a result or a check.
+  const std::set<std::string>& get_outside_causes() const { return outside_causes_; }
   // The tasks that the job is supplied with only because a change is ignored.
   const std::vector<SuppliedTask>& get_supplied_tasks() const { return supplied_tasks_; }
   // Returns how many tasks that run have each of the changes of list_definition_changes.
@@ -110,7 +97,7 @@ class ResumePlan {
     kPartial,
     kOtherFingerprint,
     kOtherEnvironment,
-    kOtherExternalFile,
+    kOutsideCause,
     kModified,
     kChangedAncestor
   };
@@ -125,13 +112,13 @@ class ResumePlan {
   // Calls function(task, token, its state) for each result and check in `state`, with the token of the job that made
   // it.
   void for_each_record(State state, absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function);
-  void compare_external_files();
+  void find_outside_causes();
   // Returns whether it has outdated anything.
   bool compare_environments(const EnvironmentDigests& environment);
   void collect_outside_changes();
   void select_skipped_tasks();
   void compare_held_job(const HeldJob& held_job);
-  void find_supplied_tasks(const std::filesystem::path& results_directory, const ResumeOptions& options);
+  void find_supplied_tasks(const ResumeOptions& options);
   void verify_results(ResultInventory& inventory, bool reads_all);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
   std::optional<DigestRecord> find_digest(TaskIndex task) const;
@@ -142,7 +129,7 @@ class ResumePlan {
   // Returns an empty string if no change of the command or the variables of `task` is known.
   std::string describe_own_changes(TaskIndex task) const;
   std::string describe_change(TaskIndex task) const;
-  // `state` is kOtherEnvironment or kOtherExternalFile, and `token` that of the job that ran `task`.
+  // `state` is kOtherEnvironment or kOutsideCause, and `token` that of the job that ran `task`.
   std::string describe_outside_change(State state, TaskIndex task, uint64_t token) const;
 
   const JobGraph& graph_;
@@ -156,7 +143,7 @@ class ResumePlan {
   std::map<TaskIndex, std::vector<std::string>> definition_changes_;
   std::vector<TaskIndex> outdated_held_tasks_;
   std::set<std::string> changed_variables_;
-  std::set<ChangedFile> changed_files_;
+  std::set<std::string> outside_causes_;
   std::vector<SuppliedTask> supplied_tasks_;
   uint64_t assumed_token_ = 0;
 };

@@ -6,13 +6,14 @@
 #include <filesystem>
 
 #include "base/parallel.h"
-#include "job/external_inputs.h"
 #include "job/imports.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/local_files.h"
 #include "job/names.h"
+#include "job/outside_state.h"
 #include "job/task_size.h"
+#include "job/undeclared_paths.h"
 #include "storage/url.h"
 
 namespace handoff {
@@ -53,16 +54,10 @@ GraphBuilder::GraphBuilder(std::string job_path, const CompileOptions& options)
   data_.store_url = get_default_store_url(options.results_directory);
 }
 
-StringId GraphBuilder::add_string(std::string_view text) {
-  data_.string_bytes.append(text);
-  data_.string_offsets.push_back(data_.string_bytes.size());
-  return data_.string_offsets.size() - 2;
-}
-
 StringId GraphBuilder::intern_string(std::string_view text) {
   if (text.empty()) return kEmptyString;
   const auto [entry, is_new] = string_ids_.try_emplace(absl::string_view(text.data(), text.size()));
-  if (is_new) entry->second = add_string(text);
+  if (is_new) entry->second = data_.append_string(text);
   return entry->second;
 }
 
@@ -71,7 +66,8 @@ std::optional<StringId> GraphBuilder::find_string(std::string_view text) const {
   return entry == string_ids_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-void GraphBuilder::set_job_keys(const JobKeys& keys) {
+void GraphBuilder::set_job_keys(const JobKeys& keys, JobFormat format) {
+  if (!keys.has_external_table) suggestion_format_ = format;
   if (keys.name) {
     check_limit(keys.name->size(), kMaxNameComponentBytes, "bytes in the job name", {"name"});
     if (const char* problem = find_text_problem(*keys.name))
@@ -117,8 +113,8 @@ TaskTemplate GraphBuilder::make_template(const TaskCommand& command) {
 uint32_t GraphBuilder::add_template(std::string_view name, uint32_t array, const TaskCommand& command,
                                     size_t axis_count, std::string_view variable_names) {
   TaskTemplate task_template = make_template(command);
-  task_template.name = add_string(name);
-  task_template.arguments = add_string(command.arguments);
+  task_template.name = data_.append_string(name);
+  task_template.arguments = data_.append_string(command.arguments);
   task_template.environment = intern_string(command.environment);
   task_template.variable_names = intern_string(variable_names);
   task_template.array = array;
@@ -144,7 +140,7 @@ void GraphBuilder::add_job_environment(std::string_view environment) {
   const size_t original_bytes = data_.string_bytes.size();
   for (TaskTemplate& task_template : data_.templates) {
     const auto [entry, is_new] = merged_ids.try_emplace(task_template.environment);
-    if (is_new) entry->second = add_string(merge_environments(environment, data_.get_string(entry->first)));
+    if (is_new) entry->second = data_.append_string(merge_environments(environment, data_.get_string(entry->first)));
     task_template.environment = entry->second;
     check_limit(data_.string_bytes.size() - original_bytes, kMaxJsonLinesBytes,
                 "or more bytes of \"env\" in all tasks");
@@ -152,9 +148,10 @@ void GraphBuilder::add_job_environment(std::string_view environment) {
 }
 
 uint32_t GraphBuilder::add_file_template(size_t axis_count) {
-  data_.templates.push_back({.name = intern_string(kFilesName),
+  const std::string_view name = external_table_.has_begun() ? kExternalName : kFilesName;
+  data_.templates.push_back({.name = intern_string(name),
                              .variable_names = intern_string(std::string(2 * axis_count, '\0')),
-                             .array = add_array(kFilesName, 0),
+                             .array = add_array(name, 0),
                              .axis_count = static_cast<uint8_t>(axis_count),
                              .kind = TemplateKind::kFile});
   return data_.templates.size() - 1;
@@ -196,19 +193,30 @@ uint32_t GraphBuilder::add_output_list(std::vector<OutputRecord> outputs,
 }
 
 std::vector<uint32_t> GraphBuilder::add_file_output_lists(
-    const JobKeys& keys, const std::function<std::string(std::string_view)>& get_location) {
+    const FileEntries& entries, const std::function<std::string(std::string_view)>& get_location) {
   std::vector<uint32_t> output_lists;
   std::vector<std::string_view> names;
-  for (const auto& [name, path] : keys.files) {
+  for (const auto& [name, path] : entries) {
     if (const char* problem = find_path_problem(name))
       reject_at(get_location(name), "file name {} {}", quote_text(name), problem);
     output_lists.push_back(add_output_list({{intern_string(name)}}, {}, false));
     names.push_back(name);
+    if (external_table_.has_begun()) external_table_.add_entry(name, get_location(name));
   }
   if (const auto collision = find_path_collision(names)) {
     reject_at(get_location(collision->second), "{}", describe_collision("file", *collision));
   }
   return output_lists;
+}
+
+void GraphBuilder::begin_external_entries() {
+  for (const TaskTemplate& source : data_.templates) {
+    const std::string_view name = data_.get_string(source.name);
+    if (name.substr(0, name.find('/')) != kExternalName) continue;
+    reject_key({kExternalName}, "task name {} is reserved in a job with entries in \"external\"; rename that task",
+               quote_text(name));
+  }
+  external_table_.begin_entries(data_, first_outputs_.back());
 }
 
 TaskIndex GraphBuilder::add_task(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
@@ -227,6 +235,10 @@ TaskIndex GraphBuilder::add_task(uint32_t template_index, uint32_t output_list, 
 TaskIndex GraphBuilder::add_file(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
                                  std::string_view path, std::string location) {
   const TaskIndex task = add_task(template_index, output_list, values);
+  if (external_table_.has_begun()) {
+    external_table_.add_path(job_path_, path, std::move(location));
+    return task;
+  }
   File file{first_outputs_[task], resolve_path(job_path_, path), std::move(location)};
   if (is_url(path)) {
     file.path = path;
@@ -300,8 +312,8 @@ void GraphBuilder::add_imports() {
     if (file.status = sources[index].status(); !file.status.ok()) continue;
     const auto task =
         static_cast<TaskIndex>(std::ranges::upper_bound(first_outputs_, file.object) - first_outputs_.begin() - 1);
-    data_.imports.push_back({sources[index]->size_bytes(), task, add_string(file.path),
-                             add_string(sources[index]->version()), sources[index]->is_directory()});
+    data_.imports.push_back({sources[index]->size_bytes(), task, data_.append_string(file.path),
+                             data_.append_string(sources[index]->version()), sources[index]->is_directory()});
   }
 }
 
@@ -369,11 +381,7 @@ void GraphBuilder::add_uploads(std::span<const File* const> files, JobGraph* gra
   }
 }
 
-void GraphBuilder::add_source_path(const std::string& path) {
-  std::optional<ObjectContent> content;
-  if (options_.hash_files && check_upload(path).ok()) content = hash_uploads({path}).front().value_or(ObjectContent());
-  append_source_path(path, content, &data_);
-}
+void GraphBuilder::add_source_path(const std::string& path) { append_source_path(path, &data_); }
 
 CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex)>& get_location) && {
   if (data_.tasks.size() == files_.size()) reject_at(format_location(job_path_, 1), "the job has no tasks");
@@ -383,7 +391,8 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
   if (!is_plain_array_) add_source_path(job_path_);
   add_imports();
-  if (options_.hash_files) add_external_inputs(options_.results_directory, &data_);
+  if (options_.hash_files) add_spellings(&data_);
+  external_table_.extract_inputs(std::bind_front(&GraphBuilder::add_warning, this), &data_);
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
     reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",
@@ -402,22 +411,20 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   }
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
+  if (suggestion_format_) job.external_suggestion = suggest_external_table(graph->data_, *suggestion_format_);
   add_uploads(used_files, graph.get(), &job);
   for (const File& file : files_) {
     if (file.is_import) {
       const absl::StatusOr<Url> url = parse_url(file.path);
-      if (url.ok() && url->scheme == UrlScheme::kFile) append_source_path(url->path, std::nullopt, &graph->data_);
+      if (url.ok() && url->scheme == UrlScheme::kFile) append_source_path(url->path, &graph->data_);
       continue;
     }
-    const std::vector<UploadRecord>& uploads = graph->data_.uploads;
-    const auto upload = std::ranges::lower_bound(uploads, file.object, {}, &UploadRecord::object);
-    std::optional<ObjectContent> content;
-    if (upload != uploads.end() && upload->object == file.object)
-      content = {upload->size_bytes, upload->checksum, upload->is_directory != 0};
-    append_source_path(file.path, content, &graph->data_);
+    append_source_path(file.path, &graph->data_);
   }
-  add_content_digests(job.upload_paths, &graph->data_);
-  graph->compute_fingerprints(find_index_readers(used_files), is_plain_array_);
+  graph->find_index_users(find_index_readers(used_files));
+  graph->compute_fingerprints(std::bind_front(add_present_versions, std::cref(graph->data_)));
+  // The graphs of earlier releases have this, and an attach compares with them.
+  if (is_plain_array_) std::ranges::fill(graph->data_.omits_index, 0);
   return job;
 }
 

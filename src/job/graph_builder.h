@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "job/external_table.h"
 #include "job/job_file.h"
 #include "job/job_keys.h"
 
@@ -29,8 +30,8 @@ class GraphBuilder {
   StringId intern_string(std::string_view text);
   std::optional<StringId> find_string(std::string_view text) const;
 
-  void set_job_keys(const JobKeys& keys);
-  // Every task gets HANDOFF_TASK_INDEX, because its name has the same number.
+  void set_job_keys(const JobKeys& keys, JobFormat format);
+  // The name of each task has its index, and the job has no file.
   void mark_plain_array() { is_plain_array_ = true; }
   // Keeps the first few warnings with distinct messages.
   void add_warning(std::string_view location, std::string_view message);
@@ -56,8 +57,11 @@ class GraphBuilder {
   TaskIndex add_file(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
                      std::string_view path, std::string location);
   // Returns one output list for each of the files, whose errors get the location get_location(NAME).
-  std::vector<uint32_t> add_file_output_lists(const JobKeys& keys,
+  std::vector<uint32_t> add_file_output_lists(const FileEntries& entries,
                                               const std::function<std::string(std::string_view)>& get_location);
+  // From now on, the three methods for files add the entries of [external]. No other task may follow.
+  void begin_external_entries();
+  ExternalTable& get_external_table() { return external_table_; }
 
   ObjectIndex get_first_output(TaskIndex task) const { return first_outputs_[task]; }
   // The number of outputs that PRODUCER/* selects: all but the logs.
@@ -86,7 +90,6 @@ class GraphBuilder {
     bool is_import = false;  // `path` is a URL.
   };
 
-  StringId add_string(std::string_view text);
   TaskTemplate make_template(const TaskCommand& command);
   // Reads the versions of the URLs that tasks read. Requires all inputs.
   void add_imports();
@@ -107,6 +110,8 @@ class GraphBuilder {
   std::vector<bool> is_current_input_;  // By object.
   std::vector<File> files_;
   std::vector<std::string> warnings_;
+  ExternalTable external_table_;
+  std::optional<JobFormat> suggestion_format_;  // Set if the job file has no [external] table.
   bool is_plain_array_ = false;
 };
 

@@ -42,10 +42,10 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.expected_digests);
   if (version == 1) return;
   function(data.is_input_optional);
-  function(data.hides_index);
+  function(data.omits_index);
   function(data.output_time_limits_ns);
   if (version == 2) return;
-  function(data.external_files);
+  function(data.spellings);
   function(data.hold_on_failure_ms);
   function(data.held_job_token);
   function(data.outdated_held_tasks);
@@ -58,6 +58,10 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.results_epoch);
   function(data.imports);
   function(data.discards_replaced);
+  function(data.external_records);
+  function(data.external_offsets);
+  function(data.external_inputs);
+  function(data.external_listings);
 }
 
 // Returns the stored size of an element. An earlier version has a prefix of the fields.
@@ -119,7 +123,7 @@ class GraphValidator {
     require_valid(!data_.tasks.empty() && data_.tasks.size() <= kMaxTaskCount, "task count");
     require_valid(data_.expected_digests.empty() || data_.expected_digests.size() == data_.tasks.size(),
                   "digest count");
-    require_valid(data_.hides_index.empty() || data_.hides_index.size() == data_.tasks.size(), "index flags");
+    require_valid(data_.omits_index.empty() || data_.omits_index.size() == data_.tasks.size(), "index flags");
     require_valid(data_.output_time_limits_ns.empty() || data_.output_time_limits_ns.size() == data_.tasks.size(),
                   "time limits");
     require_valid(data_.is_input_optional.empty() || data_.is_input_optional.size() == data_.input_objects.size(),
@@ -139,7 +143,8 @@ class GraphValidator {
     require_valid(object_count_ <= kMaxObjectCount, "object count");
     require_valid(std::ranges::all_of(data_.input_objects, [&](ObjectIndex object) { return object < object_count_; }),
                   "input object");
-    for (const ExternalFileRecord& file : data_.external_files) get_string(file.path);
+    for (const SpellingRecord& spelling : data_.spellings) get_string(spelling.key);
+    validate_external_inputs();
     require_valid(data_.source_paths.empty() || data_.source_paths.back() == '\0', "source paths");
     require_valid(data_.results_epoch.size() == (data_.results_url.empty() ? 0 : 1), "results epoch");
     uint64_t next_object = 0;
@@ -174,6 +179,20 @@ class GraphValidator {
     const std::string_view list = get_string(id);
     require_valid(list.empty() || list.back() == '\0', "string list");
     return list;
+  }
+
+  void validate_external_inputs() const {
+    require_valid(
+        data_.external_offsets.empty() || (data_.external_offsets.size() == data_.tasks.size() + 1 &&
+                                           are_valid_offsets(data_.external_offsets, data_.external_inputs.size())),
+        "external offsets");
+    for (const uint32_t index : data_.external_inputs)
+      require_valid(index < data_.external_records.size(), "external input");
+    for (const ExternalRecord& record : data_.external_records) {
+      require_valid(!find_path_problem(get_string(record.name)) && record.entry_offset < get_string(record.name).size(),
+                    "external name");
+      require_valid(!get_string(record.location).empty() && !get_string(record.version).empty(), "external source");
+    }
   }
 
   void validate_template(const TaskTemplate& task_template) {

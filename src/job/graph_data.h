@@ -84,12 +84,23 @@ struct UploadRecord {
   int64_t modified_at_ns = 0;
 };
 
-// The state at the submit of a file or directory on the submitter's machine, or of the spelling of a column.
-struct ExternalFileRecord {
-  uint64_t size_bytes = 0;
-  int64_t modified_at_ns = 0;  // For a directory or a spelling, a digest of its state.
-  StringId path = kEmptyString;
-  uint32_t content_digest = 0;  // 0 unless the file is also a source of [files].
+// The letter case of the variables that a column gives to the tasks of one step. Releases up to 0.5.0 also stored the
+// state of absolute paths in these records.
+struct SpellingRecord {
+  uint64_t unused_size = 0;
+  int64_t digest = 0;
+  StringId key = kEmptyString;  // From make_spelling_key.
+  uint32_t unused_checksum = 0;
+};
+
+// A path or URL of [external], as one or more tasks get it.
+struct ExternalRecord {
+  uint64_t path_hash = 0;            // Of the path as the job has it, which stays the same when the job moves.
+  uint64_t version_hash = 0;         // 0: a required input that does not exist.
+  StringId name = kEmptyString;      // Its path in in/external.
+  StringId location = kEmptyString;  // An absolute path or a URL.
+  StringId version = kEmptyString;   // As in pb::VersionedSource, or kAbsentVersion.
+  uint32_t entry_offset = 0;         // Of the entry's own name in `name`.
 };
 
 // The source of a [files] entry that is a URL, as the submitter has seen it. The fields are those of VersionedSource.
@@ -138,10 +149,10 @@ struct GraphData {
   std::vector<uint64_t> expected_digests;  // Empty, or one per task.
   // Version 1 of the stored format ends here.
   std::vector<uint8_t> is_input_optional;      // Empty, or one per input path.
-  std::vector<uint8_t> hides_index;            // Empty, or one per task: HANDOFF_TASK_INDEX is unset.
+  std::vector<uint8_t> omits_index;            // Empty, or one per task: its fingerprint omits its index.
   std::vector<int64_t> output_time_limits_ns;  // Empty, or one per task.
   // Version 2 of the stored format ends here.
-  std::vector<ExternalFileRecord> external_files;
+  std::vector<SpellingRecord> spellings;
   std::vector<uint64_t> hold_on_failure_ms;  // Empty, or one element.
   // These three describe a takeover; see HeldJobTakeover.
   std::string held_job_token;
@@ -150,12 +161,24 @@ struct GraphData {
   // Version 3 of the stored format ends here.
   std::string source_paths;  // A list: the absolute paths of the job file, the sheets and the sources of [files].
   // Version 4 of the stored format ends here.
-  std::string store_url;                   // Without a trailing slash. Empty: the job has no store.
-  std::string results_url;                 // Without a trailing slash. Empty: a collector fetches the results.
-  std::vector<uint64_t> results_epoch;     // One element with `results_url`, and otherwise empty.
-  std::vector<ImportRecord> imports;       // Sorted by task.
-  std::vector<uint8_t> discards_replaced;  // Empty, or one element: exports keep no backup.
+  std::string store_url;                         // Without a trailing slash. Empty: the job has no store.
+  std::string results_url;                       // Without a trailing slash. Empty: a collector fetches the results.
+  std::vector<uint64_t> results_epoch;           // One element with `results_url`, and otherwise empty.
+  std::vector<ImportRecord> imports;             // Sorted by task.
+  std::vector<uint8_t> discards_replaced;        // Empty, or one element: exports keep no backup.
+  std::vector<ExternalRecord> external_records;  // Their strings are the last ones that a compilation appends.
+  std::vector<uint32_t> external_offsets;        // Empty, or one row per task.
+  std::vector<uint32_t> external_inputs;         // Indexes into `external_records`.
+  std::vector<uint64_t> external_listings;       // hash_external_listing for each entry that a TOML step lists.
 
+  StringId append_string(std::string_view text) {
+    string_bytes.append(text);
+    string_offsets.push_back(string_bytes.size());
+    return string_offsets.size() - 2;
+  }
+  std::span<const uint32_t> get_external_inputs(TaskIndex task) const {
+    return external_offsets.empty() ? std::span<const uint32_t>() : get_row(external_offsets, external_inputs, task);
+  }
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};
   }

@@ -56,13 +56,15 @@ PatternKind classify_pattern(const NamePattern& input, const ExpandedArray& prod
 // name.
 class InputMatcher {
  public:
-  // Without `output`, matches all outputs.
+  // Without `output`, matches all outputs. A file has a `section`.
   InputMatcher(const MatchContext& context, const InputElement& element, const ExpandedArray& producer,
-               ProducerKind kind, const Brackets& brackets, std::optional<NamePattern> output)
+               ProducerKind kind, const Brackets& brackets, std::optional<NamePattern> output,
+               const FileSection* section = nullptr)
       : context_(context),
         element_(element),
         producer_(producer),
         kind_(kind),
+        section_(section),
         has_brackets_(!brackets.named_axes.empty()),
         bindings_(brackets.bindings),
         output_(std::move(output)),
@@ -97,10 +99,8 @@ class InputMatcher {
   const InputElement& get_element() const { return element_; }
   AxisMask get_mask() const { return mask_; }
   bool is_file() const { return kind_ != ProducerKind::kTasks; }
-  bool is_last_of_element() const {
-    return kind_ != ProducerKind::kAnyFile || &producer_ == &context_.arrays.files.back();
-  }
-  std::string_view get_directory() const { return is_file() ? kFilesName : producer_.name; }
+  bool is_last_of_element() const { return kind_ != ProducerKind::kAnyFile || &producer_ == &section_->entries.back(); }
+  std::string_view get_directory() const { return is_file() ? section_->name : producer_.name; }
 
   // Whether the consumer's `condition` affects the matches.
   bool uses_condition(const RowCondition& condition) const {
@@ -352,6 +352,7 @@ class InputMatcher {
   const InputElement element_;
   const ExpandedArray& producer_;
   const ProducerKind kind_;
+  const FileSection* const section_;  // Null for ProducerKind::kTasks.
   const bool has_brackets_;
   const std::vector<Binding> bindings_;
   const std::optional<NamePattern> output_;
@@ -406,7 +407,8 @@ void add_matchers(const MatchContext& context, const InputElement& element, std:
   const ExpandedArrays& arrays = context.arrays;
   const InputReference reference = parse_input_reference(input);
   const Brackets brackets = parse_brackets(reference, context);
-  if (reference.producer != kFilesName) {
+  const FileSection* const section = arrays.find_section(reference.producer);
+  if (section == nullptr) {
     const auto producer = arrays.tasks_by_name.find(reference.producer);
     if (producer == arrays.tasks_by_name.end()) {
       reject_job("unknown input {}: no array is named {}{}", quote_text(input), quote_text(reference.producer),
@@ -415,14 +417,21 @@ void add_matchers(const MatchContext& context, const InputElement& element, std:
     std::optional<NamePattern> output;
     if (reference.output != "*") output.emplace(reference.output, context.space);
     matchers->emplace_back(context, element, *producer->second, ProducerKind::kTasks, brackets, output);
-  } else if (reference.output == "*" && !arrays.files.empty()) {
-    for (const ExpandedArray& file : arrays.files)
-      matchers->emplace_back(context, element, file, ProducerKind::kAnyFile, brackets, std::nullopt);
-  } else if (const auto file = arrays.files_by_name.find(reference.output); file != arrays.files_by_name.end()) {
-    matchers->emplace_back(context, element, *file->second, ProducerKind::kNamedFile, brackets, std::nullopt);
+    return;
+  }
+  const auto add_entry = [&](const ExpandedArray& entry, ProducerKind kind) {
+    matchers->emplace_back(context, element, entry, kind, brackets, std::nullopt, section);
+    if (section == &arrays.external)
+      context.builder.get_external_table().add_listing(context.consumer.name, entry.name);
+  };
+  if (reference.output == "*" && !section->entries.empty()) {
+    for (const ExpandedArray& entry : section->entries) add_entry(entry, ProducerKind::kAnyFile);
+  } else if (const auto entry = section->entries_by_name.find(reference.output);
+             entry != section->entries_by_name.end()) {
+    add_entry(*entry->second, ProducerKind::kNamedFile);
   } else {
-    reject_job("unknown input {}: [files] has no entry {}{}", quote_text(input), quote_text(reference.output),
-               suggest_array(reference.output, arrays.files));
+    reject_job("unknown input {}: [{}] has no entry {}{}", quote_text(input), section->name,
+               quote_text(reference.output), suggest_array(reference.output, section->entries));
   }
 }
 

@@ -4,15 +4,29 @@
 #include <string_view>
 #include <vector>
 
+#include "job/names.h"
 #include "job/task_array.h"
 
 namespace handoff {
 
+// The entries of [files] or of [external].
+struct FileSection {
+  std::string_view name;
+  std::vector<ExpandedArray> entries;
+  absl::flat_hash_map<std::string_view, const ExpandedArray*> entries_by_name;
+};
+
 struct ExpandedArrays {
   std::vector<ExpandedArray> tasks;
-  std::vector<ExpandedArray> files;
   absl::flat_hash_map<std::string_view, const ExpandedArray*> tasks_by_name;
-  absl::flat_hash_map<std::string_view, const ExpandedArray*> files_by_name;
+  FileSection files{kFilesName};
+  FileSection external{kExternalName};
+
+  // Returns the section that `producer` names in an input, or null if that is an array.
+  const FileSection* find_section(std::string_view producer) const {
+    if (producer == kFilesName) return &files;
+    return producer == kExternalName && !tasks_by_name.contains(producer) ? &external : nullptr;
+  }
 };
 
 // Adds the inputs of every task of `consumer`, and appends to keys->warnings. Throws JobError.

@@ -6,6 +6,9 @@
 
 #include <vector>
 
+#include "protocol/task_spec.h"
+#include "storage/url.h"
+
 namespace handoff {
 namespace {
 
@@ -24,6 +27,7 @@ struct ArraySummary {
 struct Sandbox {
   std::vector<std::string> variables;
   std::vector<std::string> inputs;
+  std::vector<std::string> external_inputs;
   std::vector<std::string> outputs;
   std::vector<std::string> results;
 };
@@ -67,6 +71,12 @@ Sandbox describe_sandbox(const JobGraph& graph, TaskIndex task) {
   graph.build_task_spec(task, &spec, &input_objects);
   Sandbox sandbox{.variables = {spec.environment().begin(), spec.environment().end()}};
   for (const std::string& path : spec.input_paths()) sandbox.inputs.push_back("in/" + path);
+  for (const pb::ExternalInput& input : spec.external_inputs()) {
+    const pb::VersionedSource& source = input.source();
+    sandbox.external_inputs.push_back(
+        fmt::format("{} -> {}{}", is_url(source.location()) ? "external/" + input.name() : get_link_path(input),
+                    describe_url(source.location()), source.version() == kAbsentVersion ? " (absent)" : ""));
+  }
   ObjectIndex object = graph.get_first_output(task);
   for (const std::string& name : spec.output_names()) {
     sandbox.outputs.push_back("out/" + name);
@@ -102,6 +112,7 @@ std::string describe_job(const JobGraph& graph) {
     const Sandbox sandbox = describe_sandbox(graph, array.example_task);
     append_lines("env", sandbox.variables, &text);
     append_lines("input", sandbox.inputs, &text);
+    append_lines("input", sandbox.external_inputs, &text);
     append_lines("output", sandbox.outputs, &text);
     append_lines("result", sandbox.results, &text);
   }
@@ -149,6 +160,7 @@ std::string describe_job_as_json(const JobGraph& graph) {
     write_string("task", graph.get_task_name(array.example_task));
     write_list("env", sandbox.variables);
     write_list("inputs", sandbox.inputs);
+    if (!sandbox.external_inputs.empty()) write_list("external_inputs", sandbox.external_inputs);
     write_list("outputs", sandbox.outputs);
     write_list("results", sandbox.results);
     writer.EndObject();

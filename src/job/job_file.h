@@ -22,6 +22,9 @@ struct CompiledJob {
   std::map<ObjectIndex, std::string> upload_paths;
   // Likely mistakes that do not make the job invalid, each of the form "FILE:LINE: cause".
   std::vector<std::string> warnings;
+  // Unless it is empty, the job has paths or URLs but no [external] table, and this says what to add.
+  std::string external_suggestion;
+  bool has_resolved_fingerprints = false;  // By resolve_fingerprints.
   // Set by select_arrays: the graph before it, which has the same indexes, and for each task whether its results or its
   // success are requested.
   std::shared_ptr<const JobGraph> complete_graph;
@@ -37,7 +40,7 @@ struct CompileOptions {
   std::optional<int32_t> priority;
   std::optional<uint32_t> max_failed_tasks;
   std::vector<std::string> overrides;  // KEY=VALUE in TOML, applied in order before the two above.
-  std::string results_directory;       // The job's results in it do not count for the state of an external directory.
+  std::string results_directory;       // A URL gives the default of `store`.
 };
 
 // Reads JSON Lines if `path` ends with .jsonl, .ndjson or .json, and TOML otherwise. Paths in the job are relative to

@@ -258,16 +258,32 @@ std::vector<TaskIndex> JobGraph::sort_topologically() {
   return {};
 }
 
-// Nothing that changes when an unrelated task is added, such as an index, may enter a fingerprint. A task gets
-// HANDOFF_TASK_INDEX only if its fingerprint covers the index: if its command, `env` or an input file names it.
-void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_index, bool is_plain_array) {
-  std::vector<uint64_t> template_hashes;
+// Nothing that changes when an unrelated task is added may enter a fingerprint. So it covers HANDOFF_TASK_INDEX only if
+// the task's command, `env` or an input file names that variable.
+void JobGraph::find_index_users(const std::vector<bool>& does_object_name_index) {
+  const auto list_names_index = [&](StringId list) {
+    return data_.get_string(list).find(kIndexVariable) != std::string::npos;
+  };
   std::vector<bool> uses_index;
+  for (const TaskTemplate& source : data_.templates)
+    uses_index.push_back(list_names_index(source.arguments) || list_names_index(source.environment));
+  const auto names_index = [&](ObjectIndex input) { return does_object_name_index[input]; };
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    data_.omits_index.push_back(
+        !uses_index[data_.tasks[task].template_index] &&
+        (does_object_name_index.empty() || std::ranges::none_of(get_inputs(task), names_index)));
+  }
+}
+
+std::shared_ptr<const JobGraph> JobGraph::recompute_fingerprints(ExternalHasher add_external_inputs) const {
+  const auto graph = std::make_shared<JobGraph>(*this);
+  graph->compute_fingerprints(add_external_inputs);
+  return graph;
+}
+
+void JobGraph::compute_fingerprints(ExternalHasher add_external_inputs) {
+  std::vector<uint64_t> template_hashes;
   for (const TaskTemplate& source : data_.templates) {
-    const auto names_index = [&](StringId list) {
-      return data_.get_string(list).find(kIndexVariable) != std::string::npos;
-    };
-    uses_index.push_back(names_index(source.arguments) || names_index(source.environment));
     template_hashes.push_back(Fingerprint()
                                   .add_text(data_.get_string(source.name))
                                   .add_text(data_.get_string(source.arguments))
@@ -282,18 +298,11 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
   // The fingerprint of an object's producer, combined with the object's name.
   std::vector<uint64_t> object_hashes(get_object_count());
   std::vector<uint64_t> variable_hashes;
-  data_.hides_index.resize(get_task_count());
-  const auto names_index = [&](ObjectIndex input) { return does_object_name_index[input]; };
   for (const TaskIndex task : topological_order_) {
     TaskRecord& record = data_.tasks[task];
     Fingerprint fingerprint;
     fingerprint.add_number(template_hashes[record.template_index]);
-    if (uses_index[record.template_index] ||
-        (!does_object_name_index.empty() && std::ranges::any_of(get_inputs(task), names_index))) {
-      fingerprint.add_number(record.index_in_array);
-    } else {
-      data_.hides_index[task] = !is_plain_array;
-    }
+    if (!data_.omits_index[task]) fingerprint.add_number(record.index_in_array);
     for (const StringId value : data_.get_axis_values(task)) {
       const std::string_view text = data_.get_string(value);
       // Stored fingerprints cover the leading dot of a file's path without its encoding.
@@ -303,7 +312,7 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
         fingerprint.add_text(text);
       }
     }
-    // The order of a table's columns does not matter. The letter case of its header is among the external files.
+    // The order of a table's columns does not matter. GraphData::spellings has the letter case of its header.
     variable_hashes.clear();
     for_each_variable(data_, task, [&](std::string_view name, std::string_view value) {
       variable_hashes.push_back(
@@ -323,7 +332,7 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
     }
     if (const std::optional<pb::VersionedSource> source = find_import_source(task))
       fingerprint.add_text(source->location()).add_text(source->version()).add_number(source->size_bytes());
-    record.fingerprint = fingerprint.get_value();
+    record.fingerprint = add_external_inputs(task, fingerprint.get_value());
     ObjectIndex object = first_outputs_[task];
     for (const uint64_t hash : output_hashes) object_hashes[object++] = mix_bits(record.fingerprint + hash);
   }
@@ -372,22 +381,6 @@ void JobGraph::for_each_column(TaskIndex task,
   for_each_variable(data_, task, function);
 }
 
-pb::ExternalFile JobGraph::get_external_file(size_t index) const {
-  const ExternalFileRecord& record = data_.external_files[index];
-  pb::ExternalFile file;
-  file.set_path(std::string(data_.get_string(record.path)));
-  file.set_size_bytes(record.size_bytes);
-  file.set_modified_at_ns(record.modified_at_ns);
-  file.set_content_digest(record.content_digest);
-  return file;
-}
-
-std::vector<pb::ExternalFile> JobGraph::list_external_files() const {
-  std::vector<pb::ExternalFile> files(get_external_file_count());
-  for (size_t index = 0; index < files.size(); ++index) files[index] = get_external_file(index);
-  return files;
-}
-
 std::string JobGraph::get_task_name(TaskIndex task) const { return data_.get_task_name(task); }
 
 std::string JobGraph::get_object_name(ObjectIndex object) const {
@@ -428,7 +421,13 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   for (std::string_view list = data_.get_string(source.output_patterns); !list.empty();) {
     spec->add_output_patterns(render_output_pattern(take_element(&list), data_, task));
   }
-  spec->set_hides_index(!data_.hides_index.empty() && data_.hides_index[task]);
+  for (const uint32_t index : data_.get_external_inputs(task)) {
+    const ExternalRecord& record = data_.external_records[index];
+    pb::ExternalInput& input = *spec->add_external_inputs();
+    input.mutable_name()->assign(data_.get_string(record.name));
+    input.mutable_source()->mutable_location()->assign(data_.get_string(record.location));
+    input.mutable_source()->mutable_version()->assign(data_.get_string(record.version));
+  }
   for (const auto& [name, count] : get_settings(task).resources) {
     pb::ResourceCount& resource = *spec->add_resources();
     resource.set_name(name);

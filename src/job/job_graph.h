@@ -112,8 +112,8 @@ class JobGraph {
   uint32_t get_output_count(TaskIndex task) const { return first_outputs_[task + 1] - first_outputs_[task]; }
   // Returns the object indexes of the outputs of `task`.
   auto get_outputs(TaskIndex task) const { return std::views::iota(first_outputs_[task], first_outputs_[task + 1]); }
-  // Covers the command, the environment, the input paths, the content of uploads, the URL and the version of imports,
-  // and the producers' fingerprints.
+  // Covers the command, the environment, the input paths, the content of uploads, the URL and the version of imports
+  // and of external inputs, and the producers' fingerprints.
   uint64_t get_fingerprint(TaskIndex task) const { return data_.tasks[task].fingerprint; }
   // The digest of outputs that `task` must reproduce, because --resume keeps results that descend from them. 0: any.
   uint64_t get_expected_digest(TaskIndex task) const {
@@ -162,9 +162,6 @@ class JobGraph {
   }
   // Calls function(name, value) for each variable of `task` that is an axis or a column of a table.
   void for_each_column(TaskIndex task, absl::FunctionRef<void(std::string_view, std::string_view)> function) const;
-  size_t get_external_file_count() const { return data_.external_files.size(); }
-  pb::ExternalFile get_external_file(size_t index) const;
-  std::vector<pb::ExternalFile> list_external_files() const;
 
   std::string get_task_name(TaskIndex task) const;
   // Returns TASK/OUTPUT, or only TASK for a [files] entry, whose task is named files/[AXIS VALUES/]NAME.
@@ -178,6 +175,12 @@ class JobGraph {
                        const std::function<bool(ObjectIndex)>& is_absent = nullptr) const;
 
   const GraphData& get_data() const { return data_; }
+
+  // Returns the fingerprint of a task, given the one that it would have without its own external inputs.
+  using ExternalHasher = absl::FunctionRef<uint64_t(TaskIndex task, uint64_t base_fingerprint)>;
+  // Returns a copy with the fingerprints that follow from `add_external_inputs`, which is called in topological order.
+  // Requires a graph as it was compiled from a job file.
+  std::shared_ptr<const JobGraph> recompute_fingerprints(ExternalHasher add_external_inputs) const;
 
  private:
   friend class GraphBuilder;
@@ -193,8 +196,9 @@ class JobGraph {
   absl::Status check_uploads() const;
   // Returns the tasks of a cycle, each an input of the one before it, or nothing if there is no cycle.
   std::vector<TaskIndex> sort_topologically();
-  // `does_object_name_index` is empty or has one element per object. In a plain array, the task's name is its index.
-  void compute_fingerprints(const std::vector<bool>& does_object_name_index, bool is_plain_array);
+  // Sets GraphData::omits_index. `does_object_name_index` is empty or has one element per object.
+  void find_index_users(const std::vector<bool>& does_object_name_index);
+  void compute_fingerprints(ExternalHasher add_external_inputs);
 
   // An index into GraphData::outputs.
   uint32_t get_output_record_index(ObjectIndex object) const;

@@ -302,7 +302,7 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"max_concurrent", HANDOFF_KEY_PARSER(keys->max_concurrent = parse_integer(value, key, 0, INT32_MAX))},
 };
 
-void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
+void parse_files(const Value& value, std::string_view key, FileEntries* entries) {
   parse_members(value, key);  // It sorts them by name, but `files/*` needs their declared order.
   for (const auto& [name_value, path] : value.GetObject()) {
     const std::string_view name = get_view(name_value);
@@ -310,7 +310,7 @@ void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
       reject_key({key, {}, name}, "file {} must be a path or a URL; in TOML, a name that contains a dot needs quotes",
                  quote_text(name));
     }
-    keys->files.emplace_back(name, parse_string(path, {key}));
+    entries->emplace_back(name, parse_string(path, {key}));
   }
 }
 
@@ -367,7 +367,8 @@ const KeyParser<JobKeys> kJobParsers[] = {
     {"max_failed_tasks", HANDOFF_KEY_PARSER(keys->max_failed_tasks = parse_integer(value, key, 0, INT32_MAX))},
     {"hold_on_failure", parse_hold_duration},
     {"store", parse_store},
-    {"files", parse_files},
+    {"files", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->files))},
+    {"external", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->external); keys->has_external_table = true)},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
     {"tables", parse_tables, JobFormat::kToml},
     // The TOML compiler reads these two itself.
@@ -434,8 +435,9 @@ JobKeys parse_job_keys(const Value& object, JobFormat format) {
 
 bool is_job_line(const Value& object) {
   return !object.HasMember("command") &&
-         (object.HasMember("files") || object.HasMember("env") || object.HasMember("priority") ||
-          object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure") || object.HasMember("store"));
+         (object.HasMember("files") || object.HasMember("external") || object.HasMember("env") ||
+          object.HasMember("priority") || object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure") ||
+          object.HasMember("store"));
 }
 
 }  // namespace handoff

@@ -54,15 +54,19 @@ struct TableKeys {
   DeclaredValues values;
 };
 
+using FileEntries = std::vector<std::pair<std::string_view, std::string_view>>;  // Name, and path or URL.
+
 struct JobKeys {
   std::optional<std::string_view> name;
   int32_t priority = 0;
   uint32_t max_failed_tasks = 0;
   uint64_t hold_on_failure_ms = 0;
-  std::optional<std::string> store_url;                              // Empty for `false`.
-  std::vector<std::pair<std::string_view, std::string_view>> files;  // Name, and path or URL.
-  std::vector<TableKeys> tables;                                     // TOML only.
-  std::string environment;                                           // A list, sorted by name.
+  std::optional<std::string> store_url;  // Empty for `false`.
+  FileEntries files;
+  FileEntries external;
+  bool has_external_table = false;  // It may be empty.
+  std::vector<TableKeys> tables;    // TOML only.
+  std::string environment;          // A list, sorted by name.
 };
 
 // These throw JobError. parse_task_keys overwrites `keys` and reuses its memory.

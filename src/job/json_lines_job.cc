@@ -71,6 +71,12 @@ class JsonLinesCompiler {
     bool is_optional = false;
   };
 
+  // The entries of "files" or of "external".
+  struct FileSection {
+    ObjectIndex first_object = 0;
+    std::map<std::string_view, ObjectIndex> objects;  // Consecutive.
+  };
+
   struct ResolvedInputs {
     std::vector<ObjectRange> ranges;
     std::vector<size_t> task_ends;  // Offsets in `ranges`.
@@ -105,7 +111,7 @@ class JsonLinesCompiler {
     job_document_ = std::move(document);
     for (const toml::table& override_table : overrides_) apply_override(override_table, &job_document_);
     job_keys_ = parse_job_keys(job_document_, JobFormat::kJsonLines);
-    builder_.set_job_keys(job_keys_);
+    builder_.set_job_keys(job_keys_, JobFormat::kJsonLines);
   }
 
   void add_task(const TaskLine& task) {
@@ -134,15 +140,28 @@ class JsonLinesCompiler {
   void add_job_keys() {
     set_location(job_line_);
     builder_.add_job_environment(job_keys_.environment);
-    if (job_keys_.files.empty()) return;
+    add_files(job_keys_.files, &files_);
+    if (!job_keys_.external.empty()) builder_.begin_external_entries();
+    add_files(job_keys_.external, &external_);
+  }
+
+  void add_files(const FileEntries& entries, FileSection* section) {
+    if (entries.empty()) return;
     const std::string location = format_location(path_, job_line_);
-    const auto output_lists = builder_.add_file_output_lists(job_keys_, [&](std::string_view) { return location; });
+    const auto output_lists = builder_.add_file_output_lists(entries, [&](std::string_view) { return location; });
     const uint32_t template_index = builder_.add_file_template(0);
     for (size_t index = 0; index < output_lists.size(); ++index) {
-      const auto& [name, path] = job_keys_.files[index];
-      files_[name] =
-          builder_.get_first_output(builder_.add_file(template_index, output_lists[index], {}, path, location));
+      const auto& [name, path] = entries[index];
+      const TaskIndex task = builder_.add_file(template_index, output_lists[index], {}, path, location);
+      section->objects[name] = builder_.get_first_output(task);
+      if (index == 0) section->first_object = builder_.get_first_output(task);
     }
+  }
+
+  // Returns the section that `producer` names in an input, or null if that is a task.
+  const FileSection* find_section(std::string_view producer) const {
+    if (producer == kFilesName) return &files_;
+    return producer == kExternalName && !task_indexes_.contains(producer) ? &external_ : nullptr;
   }
 
   // The directory of task "a/b" must not be an output of task "a", or contain one.
@@ -178,7 +197,11 @@ class JsonLinesCompiler {
         ++task;
         for (; index < end; ++index) {
           const auto [first, count, is_optional] = inputs.ranges[index];
-          for (ObjectIndex object = first; object < first + count; ++object) builder_.add_input(object, 0, is_optional);
+          for (ObjectIndex object = first; object < first + count; ++object) {
+            builder_.add_input(object, 0, is_optional);
+            if (!external_.objects.empty() && object >= external_.first_object)
+              builder_.get_external_table().add_listing("", job_keys_.external[object - external_.first_object].first);
+          }
         }
         builder_.finish_inputs();
       }
@@ -219,10 +242,10 @@ class JsonLinesCompiler {
   }
 
   ObjectRange find_objects(std::string_view producer, std::string_view output) const {
-    if (producer == kFilesName) {
-      if (output == "*") return {builder_.get_first_output(tasks_.size()), static_cast<uint32_t>(files_.size())};
-      const auto file = files_.find(output);
-      return file == files_.end() ? ObjectRange{} : ObjectRange{file->second, 1};
+    if (const FileSection* section = find_section(producer)) {
+      if (output == "*") return {section->first_object, static_cast<uint32_t>(section->objects.size())};
+      const auto file = section->objects.find(output);
+      return file == section->objects.end() ? ObjectRange{} : ObjectRange{file->second, 1};
     }
     const auto entry = task_indexes_.find(producer);
     if (entry == task_indexes_.end()) return {};
@@ -240,10 +263,11 @@ class JsonLinesCompiler {
     };
     for (size_t slash = last_slash; slash != input.npos && slash > 0; slash = input.rfind('/', slash - 1)) {
       const std::string_view output = input.substr(slash + 1);
-      if (input.substr(0, slash) == kFilesName) {
+      if (const FileSection* section = find_section(input.substr(0, slash))) {
         std::vector<std::string_view> names;
-        for (const auto& [name, object] : files_) names.push_back(name);
-        reject_unknown(fmt::format("\"files\" has no entry {}{}", quote_text(output), suggest_name(output, names)));
+        for (const auto& [name, object] : section->objects) names.push_back(name);
+        reject_unknown(fmt::format("\"{}\" has no entry {}{}", input.substr(0, slash), quote_text(output),
+                                   suggest_name(output, names)));
       }
       if (const auto entry = task_indexes_.find(input.substr(0, slash)); entry != task_indexes_.end()) {
         reject_unknown(builder_.describe_missing_output(entry->second, output));
@@ -269,7 +293,8 @@ class JsonLinesCompiler {
   std::vector<ChunkInputs> chunk_inputs_;
   uint64_t input_count_ = 0;
   absl::flat_hash_map<std::string_view, TaskIndex> task_indexes_;
-  std::map<std::string_view, ObjectIndex> files_;
+  FileSection files_;
+  FileSection external_;
   // By output count and keep_logs, then by TaskLine::output_names.
   std::map<std::pair<uint32_t, bool>, absl::flat_hash_map<std::string, uint32_t>> output_lists_;
 };

@@ -14,6 +14,7 @@
 #include "base/parallel.h"
 #include "base/units.h"
 #include "job/job_error.h"
+#include "job/names.h"
 
 namespace handoff {
 namespace {
@@ -99,6 +100,19 @@ std::string resolve_links(const std::string& path) {
         fs::weakly_canonical(entry == location ? resolved : resolved / location.lexically_relative(entry), error);
   }
   return "";
+}
+
+void append_source_path(const std::string& path, GraphData* data) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  const fs::path target = fs::canonical(path, error);
+  if (error) return;
+  // The directories through which `path` leads may be gone later. A link itself is a source too.
+  if (fs::is_symlink(path, error)) {
+    const fs::path link = fs::canonical(fs::absolute(path, error).parent_path(), error) / fs::path(path).filename();
+    append_element(link.native(), &data->source_paths);
+  }
+  append_element(target.native(), &data->source_paths);
 }
 
 absl::Status check_upload(const std::string& path) {

@@ -22,6 +22,10 @@ std::string resolve_path(const std::string& job_path, std::string_view path);
 // Like weakly_canonical, but also follows dangling symbolic links. Returns an empty string after an error.
 std::string resolve_links(const std::string& path);
 
+// Adds the absolute form of `path` to `data->source_paths`, unless it names nothing, as for a job from a string.
+// For a symbolic link, also adds its target.
+void append_source_path(const std::string& path, GraphData* data);
+
 // Fails unless `path` is a readable regular file or directory. Follows symbolic links.
 absl::Status check_upload(const std::string& path);
 

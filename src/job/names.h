@@ -10,6 +10,7 @@
 namespace handoff {
 
 inline constexpr std::string_view kFilesName = "files";
+inline constexpr std::string_view kExternalName = "external";
 inline constexpr std::string_view kIndexVariable = "HANDOFF_TASK_INDEX";
 
 // These return why the argument is invalid, as a predicate such as "is empty", or nullptr if it is valid.

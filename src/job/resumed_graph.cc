@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "job/external_table.h"
 
 namespace handoff {
 namespace {
@@ -48,7 +49,8 @@ void separate_supplied_outputs(const JobGraph& graph, GraphData& data) {
   data.input_offsets.resize(data.tasks.size() + 1, data.input_objects.size());
   if (!data.expected_digests.empty()) data.expected_digests.resize(data.tasks.size());
   if (!data.output_time_limits_ns.empty()) data.output_time_limits_ns.resize(data.tasks.size(), INT64_MAX);
-  if (!data.hides_index.empty()) data.hides_index.resize(data.tasks.size());
+  if (!data.omits_index.empty()) data.omits_index.resize(data.tasks.size());
+  if (!data.external_offsets.empty()) data.external_offsets.resize(data.tasks.size() + 1, data.external_inputs.size());
 }
 
 }  // namespace
@@ -149,6 +151,13 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& 
   return JobGraph::create(std::move(data));
 }
 
+absl::StatusOr<std::shared_ptr<const JobGraph>> copy_fingerprints(const JobGraph& source, const JobGraph& graph) {
+  GraphData data = graph.get_data();
+  for (TaskIndex task = 0; task < source.get_task_count(); ++task)
+    data.tasks[task].fingerprint = source.get_fingerprint(task);
+  return JobGraph::create(std::move(data));
+}
+
 absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_ptr<const JobGraph> graph,
                                                                    uint64_t max_bytes) {
   const GraphData& original = graph->get_data();
@@ -170,20 +179,28 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_p
 
 uint64_t hash_job_definition(const JobGraph& graph) {
   GraphData data = graph.get_data();
-  // The strings that add_external_inputs has appended are the last ones, and depend on the release and on the files.
+  uint64_t external_hash = 0;
+  for (TaskIndex task = 0; task < data.tasks.size() && !data.external_records.empty(); ++task) {
+    data.tasks[task].fingerprint = 0;  // It covers the versions.
+    for (const uint32_t index : data.get_external_inputs(task))
+      external_hash += mix_bits(hash_external_input(data, data.external_records[index], 0) + task);
+  }
+  // These strings are the last ones, and depend on the release and on the files.
   absl::flat_hash_set<StringId> appended_strings;
-  for (const ExternalFileRecord& file : data.external_files) appended_strings.insert(file.path);
+  for (const SpellingRecord& spelling : data.spellings) appended_strings.insert(spelling.key);
+  for (const ExternalRecord& record : data.external_records)
+    appended_strings.insert({record.name, record.location, record.version});
   for (const StringId value : data.values) appended_strings.erase(value);
   while (appended_strings.contains(data.string_offsets.size() - 2)) data.string_offsets.pop_back();
   data.string_bytes.resize(data.string_offsets.back());
-  data.external_files.clear();
+  data.spellings.clear();
   for (UploadRecord& upload : data.uploads) upload.modified_at_ns = 0;
   for (TaskTemplate& task_template : data.templates) task_template.wrapper_length = 0;  // Release 0.4.0 lacks it.
   const size_t name_bytes = data.get_string(data.job.name).size();
   data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
   for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;
   // A job that has moved is the same job, and the claims of release 0.4.0 have the digest of this version.
-  return hash_bytes(encode_graph(data, /*version=*/3)).low;
+  return hash_bytes(encode_graph(data, /*version=*/3)).low + external_hash;
 }
 
 }  // namespace handoff

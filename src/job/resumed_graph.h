@@ -48,12 +48,15 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& gra
 absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
                                                                 const std::vector<bool>& is_result);
 
+// Returns `graph` with the fingerprints of `source`, which has the same tasks.
+absl::StatusOr<std::shared_ptr<const JobGraph>> copy_fingerprints(const JobGraph& source, const JobGraph& graph);
+
 // Returns `graph` without the values of its `memory` lists that exceed `max_bytes`. The first value always remains.
 absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_ptr<const JobGraph> graph,
                                                                    uint64_t max_bytes);
 
-// Returns a digest of everything that `graph` specifies, except the job's name, the times of its uploads and the state
-// of its external files.
+// Returns a digest of everything that `graph` specifies, except the job's name, the times of its uploads and the
+// versions of its external inputs.
 uint64_t hash_job_definition(const JobGraph& graph);
 
 }  // namespace handoff

@@ -57,6 +57,11 @@ std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
     for (size_t index = data.tasks[task].first_value; index < value_end; ++index) {
       if (data.values[index] != kNoValue) size_bytes += data.get_string(data.values[index]).size();
     }
+    for (const uint32_t index : data.get_external_inputs(task)) {
+      const ExternalRecord& record = data.external_records[index];
+      size_bytes += kInputOverheadBytes;
+      for (const StringId id : {record.name, record.location, record.version}) size_bytes += data.get_string(id).size();
+    }
     const auto inputs = get_row(data.input_offsets, data.input_objects, task);
     const auto outputs = data.get_outputs(task);
     size_bytes += inputs.size() * kInputOverheadBytes;

@@ -92,7 +92,7 @@ bool is_implied_table(const toml::node& node) { return node.is_table() && !node.
 // Rejects a misspelled axis, file or array, which would be added while the job keeps the value of the intended one.
 template <typename ListNames>
 void check_names_defined(const toml::table& override_table, const ListNames& list_names) {
-  for (const char* section : {"axes", "files", "tasks"}) {
+  for (const char* section : {"axes", "external", "files", "tasks"}) {
     const toml::node* node = override_table.get(section);
     if (node == nullptr || !is_implied_table(*node)) continue;
     const std::vector<std::string_view> names = list_names(section);
@@ -168,9 +168,10 @@ void apply_override(toml::table override_table, toml::table* job) {
 void apply_override(const toml::table& override_table, rapidjson::Document* job) {
   locate_errors([&](const KeyPath&) { return *override_table.source().path; },
                 [&] { parse_job_keys(convert_to_json(override_table, job->GetAllocator()), JobFormat::kJsonLines); });
-  check_names_defined(override_table, [&](const char*) {
+  check_names_defined(override_table, [&](std::string_view section) {
+    const JobKeys keys = parse_job_keys(*job, JobFormat::kJsonLines);
     std::vector<std::string_view> names;
-    for (const auto& [name, path] : parse_job_keys(*job, JobFormat::kJsonLines).files) names.push_back(name);
+    for (const auto& [name, path] : section == kFilesName ? keys.files : keys.external) names.push_back(name);
     return names;
   });
   merge_tables(override_table, job, job->GetAllocator());

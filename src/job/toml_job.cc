@@ -24,12 +24,14 @@ class TomlCompiler {
     compile_node(root_, "", [&] {
       json_ = convert_to_json(root_, allocator_);
       job_keys_ = parse_job_keys(json_, JobFormat::kToml);
-      builder_.set_job_keys(job_keys_);
+      builder_.set_job_keys(job_keys_, JobFormat::kToml);
       parse_arrays();
       add_sheets();
       for (const auto& [name, node] : get_section("axes")) compile_node(*node, "", [&] { add_axis(name, *node); });
       add_tasks();
-      add_files();
+      add_files(job_keys_.files, &arrays_.files);
+      if (!job_keys_.external.empty()) builder_.begin_external_entries();
+      add_files(job_keys_.external, &arrays_.external);
       add_inputs();
       check_unused_sheets();  // Last, because a misspelled name has a better message.
     });
@@ -108,6 +110,7 @@ class TomlCompiler {
       std::ranges::for_each(split_text(text.substr(start, text.find("]/") - start), ','), add_name);
     };
     for (const auto& [name, path] : job_keys_.files) add_placeholders(path);
+    for (const auto& [name, path] : job_keys_.external) add_placeholders(path);
     for (const auto& [name, node, keys] : definitions_) {
       std::ranges::for_each(keys.axes, add_name);
       std::ranges::for_each(keys.conditions, add_name);
@@ -236,20 +239,20 @@ class TomlCompiler {
     for (const ExpandedArray& array : arrays_.tasks) arrays_.tasks_by_name[array.name] = &array;
   }
 
-  void add_files() {
-    const auto locate_file = [&](std::string_view name) { return locate_key(root_, {"files", {}, name}); };
-    const std::vector<uint32_t> output_lists = builder_.add_file_output_lists(job_keys_, locate_file);
-    for (const auto& [name, path] : job_keys_.files) {
+  void add_files(const FileEntries& entries, FileSection* section) {
+    const auto locate_file = [&](std::string_view name) { return locate_key(root_, {section->name, {}, name}); };
+    const std::vector<uint32_t> output_lists = builder_.add_file_output_lists(entries, locate_file);
+    for (const auto& [name, path] : entries) {
       const std::string location = locate_file(name);
       if (name.find('{') != name.npos)
         reject_at(location, "file name {} cannot have placeholders; put them in its path", quote_text(name));
       locate_errors([&](const KeyPath&) { return location; },
                     [&] {
-                      arrays_.files.push_back(expand_file_array(name, path, output_lists[arrays_.files.size()],
-                                                                location, space_, &builder_));
+                      section->entries.push_back(expand_file_array(name, path, output_lists[section->entries.size()],
+                                                                   location, space_, &builder_));
                     });
     }
-    for (const ExpandedArray& array : arrays_.files) arrays_.files_by_name[array.name] = &array;
+    for (const ExpandedArray& array : section->entries) section->entries_by_name[array.name] = &array;
   }
 
   void add_inputs() {

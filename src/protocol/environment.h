@@ -24,6 +24,8 @@ class EnvironmentDigests {
   // Returns printable ASCII, which is empty if the environment is unknown. docs/formats.md describes it.
   std::string format_text() const;
   bool is_known() const { return is_known_; }
+  // Whether it is known, and no worker had release 0.3.0.
+  bool is_complete() const { return is_known_ && !is_incomplete_; }
   void add_workers(const EnvironmentDigests& other);
 
   // Returns the variables that have a value here that no worker of `present` has. Leaves out those that differ from

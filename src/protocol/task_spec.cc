@@ -49,8 +49,8 @@ std::vector<std::pair<const char*, std::string>> list_task_variables(const pb::T
       {"HANDOFF_JOB_ID", std::to_string(id.job())},
       {"HANDOFF_ATTEMPT", std::to_string(id.attempt())},
       {"HANDOFF_TASK_NAME", spec.name()},
+      {"HANDOFF_TASK_INDEX", std::to_string(spec.index())},
       {"HANDOFF_CPUS", std::to_string(std::max(spec.cpus(), 1U))}};
-  if (!spec.hides_index()) variables.emplace_back("HANDOFF_TASK_INDEX", std::to_string(spec.index()));
   if (spec.memory_bytes() > 0) variables.emplace_back("HANDOFF_MEMORY", std::to_string(spec.memory_bytes()));
   return variables;
 }

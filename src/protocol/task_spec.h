@@ -20,6 +20,17 @@ inline int count_declared_outputs(const pb::TaskSpec& spec) {
 // Whether the command or the wrapper contains one of `programs` as a word.
 bool names_program(const pb::TaskSpec& spec, std::span<const std::string_view> programs);
 
+// The VersionedSource.version of an external input that does not exist.
+inline constexpr std::string_view kAbsentVersion = "absent";
+
+// Whether the sandbox has a symbolic link to `input`, which is so for a path that exists.
+inline bool has_link(const pb::ExternalInput& input) {
+  return input.source().location().starts_with('/') && input.source().version() != kAbsentVersion;
+}
+
+// Relative to the working directory.
+inline std::string get_link_path(const pb::ExternalInput& input) { return "in/external/" + input.name(); }
+
 // The contents of the files HANDOFF_INPUTS and HANDOFF_OUTPUTS.
 std::string format_input_list(const pb::TaskSpec& spec);
 std::string format_output_list(const pb::TaskSpec& spec);

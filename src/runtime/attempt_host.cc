@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/removal_count.h"
 #include "base/shortage.h"
+#include "runtime/external_check.h"
 #include "runtime/import_runner.h"
 #include "runtime/machine_limits.h"
 #include "worker/context.h"
@@ -164,6 +165,13 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   loop_.post_event(AttemptExited{sandbox.id, std::move(exit)});
 }
 
+std::optional<pb::AttemptExit> AttemptHost::check_external_versions(const Sandbox& sandbox, std::string_view phase) {
+  std::optional<pb::AttemptExit> exit = run_until_killed(
+      sandbox, [&] { return check_external_inputs(replicas_.get_storage(), sandbox.get_spec(), phase); });
+  if (exit && is_killed(sandbox)) exit->set_outcome(pb::OUTCOME_KILLED);
+  return exit;
+}
+
 AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables) {
   if (const absl::Status status = run_until_killed(sandbox, [&] { return stager_.renew_verification(sandbox.staged); });
       !status.ok()) {
@@ -171,8 +179,15 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
     event.exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     return event;
   }
+  if (std::optional<pb::AttemptExit> exit = check_external_versions(sandbox, "before the command"))
+    return {.sandbox = sandbox.id, .exit = *std::move(exit)};
   AttemptExited event = runner_.run_task(sandbox, variables);
   pb::AttemptExit& exit = event.exit;
+  // A success is checked after its outputs have been read, because one may be a link to an external input.
+  if (exit.outcome() == pb::OUTCOME_FAILED) {
+    const std::optional<pb::AttemptExit> change = check_external_versions(sandbox, "after the command");
+    if (change && change->outcome() == pb::OUTCOME_SOURCE_CHANGED) exit.MergeFrom(*change);
+  }
   // A success is checked for disk errors after its outputs have been read.
   if (exit.outcome() != pb::OUTCOME_SUCCEEDED && exit.outcome() != pb::OUTCOME_KILLED && !sandbox.process.is_killed()) {
     if (disturbance_check_.needs_sync(sandbox)) disturbance_check_.sync_file_system(get_time_us());
@@ -362,6 +377,11 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   if (sandbox->links.is_invalidated) {
     replicas_.discard_replicas(stored_ids);
     return loop_.post_event(OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, kInvalidationMessage});
+  }
+  if (std::optional<pb::AttemptExit> exit = check_external_versions(*sandbox, "after the command")) {
+    replicas_.discard_replicas(stored_ids);
+    read_logs(*sandbox, &*exit);
+    return loop_.post_event(OutputsFailed{id, exit->outcome(), exit->message(), *exit});
   }
   // A task may exit before its first measurement. Bytes beyond its reservation must count during the sync too.
   SandboxUsage usage;

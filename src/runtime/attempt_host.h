@@ -57,6 +57,8 @@ class AttemptHost {
   // Runs `work` on a file thread once the latest command has started, so that the two do not compete for a CPU.
   void post_after_start(std::function<void()> work);
   void prepare_sandbox(Sandbox& sandbox);
+  // As check_external_inputs, until the attempt is killed.
+  std::optional<pb::AttemptExit> check_external_versions(const Sandbox& sandbox, std::string_view phase);
   AttemptExited run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables);
   void start_import(const std::shared_ptr<Sandbox>& sandbox);
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);

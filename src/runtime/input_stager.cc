@@ -86,6 +86,12 @@ class InputStager::Run {
     return absl::OkStatus();
   }
 
+  absl::Status link_external_input(const pb::ExternalInput& input) {
+    const std::string path = get_link_path(input);
+    HANDOFF_RETURN_IF_ERROR(make_parents(path));
+    return add_entry({path, S_IFLNK | ACCESSPERMS, 0, input.source().location()});
+  }
+
  private:
   bool take_unreserved_bytes(uint64_t size_bytes, uint64_t max_bytes) {
     if (size_bytes > std::min(max_bytes, unreserved_bytes_)) return false;
@@ -213,6 +219,9 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     if (status.ok()) continue;
     failed_input = ids[index];
     return add_context(status, "input " + path);
+  }
+  for (const pb::ExternalInput& input : assign.spec().external_inputs()) {
+    if (has_link(input)) HANDOFF_RETURN_IF_ERROR(run.link_external_input(input));
   }
   const absl::Status status = verify_links(staged.files, failed_input);
   staged.staged_at_us = get_time_us();

@@ -39,6 +39,7 @@ InputLayout make_input_layout(const pb::Assign& assign, StagingMethod method) {
       file_name = path.substr(separator + 1);
     }
   }
+  if (std::ranges::any_of(assign.spec().external_inputs(), has_link)) layout.try_emplace("external");
   return layout;
 }
 

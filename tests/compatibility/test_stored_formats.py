@@ -218,11 +218,12 @@ def test_resume_accepts_stored_results(cluster):
 
 
 @pytest.fixture(params=ARCHIVES[3:], ids=lambda path: path.name)  # Held jobs exist since 0.4.0.
-def holds_cluster(request, tmp_path):
+def holds_cluster(request, tmp_path, monkeypatch):
     with closing(Cluster(tmp_path / "holds")) as cluster, tarfile.open(request.param) as archive:
         archive.extractall(tmp_path)
         replace_addresses(cluster.access_file, [cluster.address])
         cluster.environment = make_environment(cluster)
+        monkeypatch.chdir(cluster.directory)  # The stored sheet has a path in /proc/self/cwd.
         cluster.start_scheduler()
         cluster.start_worker(name="holder")
         yield cluster
@@ -231,7 +232,9 @@ def holds_cluster(request, tmp_path):
 
 def resume_corrected_job(cluster, results_name, *options):
     arguments = ["corrected.toml", "--results", results_name, "--resume", "--ignore-env=*SAN_OPTIONS", *options]
-    return cluster.run("run", *arguments, cwd=cluster.directory)
+    # Those releases found the path in the sheet by themselves.
+    declaration = ['--set=external={reads="{reads}"}', '--set=tasks.align.inputs="external/reads"']
+    return cluster.run("run", *arguments, *declaration, cwd=cluster.directory)
 
 
 def test_stored_takeover_and_held_job_keep_their_outputs(holds_cluster):
@@ -272,7 +275,7 @@ def test_stored_results_keep_choices_definitions_and_external_files(holds_cluste
     assert plan_resume() == ""  # The worker has other values of the two variables that the manifest ignores.
     assert "env.MODE has changed" in plan_resume("--set", 'env.MODE="second"')
     (holds_cluster.directory / "reads.fq").write_text("GT\n")
-    assert "reads.fq of column reads has changed" in plan_resume()
+    assert plan_resume().startswith("align/S1: input external/reads is new")
 
 
 @pytest.mark.parametrize("archive_path", ARCHIVES[4:], ids=lambda path: path.name)

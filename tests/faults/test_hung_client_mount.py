@@ -1,4 +1,4 @@
-"""A path on a mount that hangs only on the client's machine blocks no submit, and never counts as unchanged."""
+"""A path on a mount that hangs only on the client's machine blocks no submit for long."""
 
 import os
 import select
@@ -29,19 +29,29 @@ def hung_mount(mounts, tmp_path):
         yield directory, device
 
 
-def test_path_on_a_hung_mount_blocks_no_run_and_needs_a_choice(stopped_cluster, mounts, hung_mount):
+def test_only_a_declared_path_on_a_hung_mount_fails_the_submit(stopped_cluster, mounts, hung_mount):
     cluster = stopped_cluster
     directory, device = hung_mount
     cluster.start_scheduler()
     cluster.start_worker()
-    for name in ("reads", "sites"):
+    for name in ("reads", "sites", "ref"):
         (directory / name).write_text(f"{name}\n")
-    task = {"name": "call", "outputs": ["x"], "results": ["x"], "env": {"SITES": f"{directory}/sites"}}
-    job = cluster.write_job([{**task, "command": f"cat {directory}/reads $SITES > out/x"}])
+    (cluster.directory / "samples.csv").write_text(f"sample,reads\nS1,{directory}/reads\n")
     results = cluster.directory / "results"
     cluster.launchers["run"] = mounts.launcher
 
-    def run_job():
+    def run_job(table, inputs):
+        job = cluster.write_job(f"""
+            tables = "samples.csv"
+            external = {table}
+            [tasks.call]
+            for = "sample"
+            inputs = {inputs}
+            outputs = "x"
+            results = "x"
+            env.SITES = "{directory}/sites"
+            command = "cat $reads $SITES {directory}/ref > out/x"
+        """)
         client = cluster.spawn("run", "run", job, "--results", results, "--resume")
 
         def has_exited():
@@ -53,36 +63,8 @@ def test_path_on_a_hung_mount_blocks_no_run_and_needs_a_choice(stopped_cluster, 
         wait_until(has_exited, "the client has exited")
         return client.returncode
 
-    assert run_job() == 0
-    assert read_tree(results) == {"call/x": "reads\nsites\n"}
-    assert run_job() == 2
-    assert f"{directory}/sites cannot be compared: its file system has not responded" in cluster.read_log("run")
-
-
-def test_hung_mount_outdates_no_other_path_and_lets_no_result_be_replaced(stopped_cluster, mounts, hung_mount):
-    cluster = stopped_cluster
-    directory, _ = hung_mount
-    cluster.start_scheduler()
-    cluster.start_worker()
-    results = cluster.directory / "results"
-    keys = {"outputs": ["x"], "results": ["x"]}
-    archives = {f"ARCHIVE{index}": f"{directory}/reads{index}" for index in range(5)}
-    tasks = [{"name": "call", "command": "echo raw > out/x", "env": archives, **keys}]
-    # These sort before and after the mount.
-    for name in ("a1", "a2", "z1", "z2"):
-        (directory.parent / name).write_text("reads\n")
-        tasks.append({"name": name, "command": f"cat {directory.parent / name} > out/x", **keys})
-
-    def run_on_hung_mount():
-        cluster.launchers["hung"] = mounts.launcher
-        client = cluster.spawn("hung", "run", cluster.write_job(tasks), "--results", results, "--resume", *choice)
-        wait_until(lambda: client.poll() is not None, "the client has exited")
-        return client.returncode
-
-    choice = ["--ignore-env", ",".join(archives)]
-    assert run_on_hung_mount() == 0
-    assert cluster.run("run", cluster.write_job(tasks), "--results", results, "--resume", "--dry-run").stdout == ""
-    (results / "call/x").write_text("curated\n")
-    assert run_on_hung_mount() == 2
-    assert f"{directory}/reads4 cannot be compared" in cluster.read_log("hung")
-    assert (results / "call/x").read_text() == "curated\n"
+    assert run_job("{}", "[]") == 0
+    assert run_job('{ healthy = "samples.csv", reads = "{reads}" }', '"external/*"') == 2
+    assert f"{directory}/reads: its file system has not responded" in cluster.read_log("run")
+    assert read_tree(results) == {"call/S1/x": "reads\nsites\nref\n"}
+    assert len(cluster.get_json("jobs")) == 1

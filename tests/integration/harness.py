@@ -104,6 +104,13 @@ def read_thread_times(processes: Iterable[subprocess.Popen[bytes]]) -> dict[Path
     return times
 
 
+def add_job_keys(lines: list[dict[str, Any]], **keys: Any) -> list[dict[str, Any]]:
+    """Returns the JSON Lines of a job with `keys` on the line of the job, which is appended if there is none."""
+    if all("command" in line for line in lines):
+        return [*lines, keys]
+    return [line if "command" in line else line | keys for line in lines]
+
+
 def make_wait_command(path: Path) -> str:
     """Returns shell text that blocks a task until the test creates `path`."""
     return f"until [ -e '{path}' ]; do sleep 0.02; done"
@@ -231,8 +238,16 @@ class Cluster:
             f"workers {sorted(expected)} have state={state}",
         )
 
-    def write_job(self, job: str | list[dict[str, Any]]) -> Path:
-        """Writes TOML text, or a list of tasks as JSON Lines, to a new file in `directory`."""
+    def write_job(self, job: str | list[dict[str, Any]], *, adds_external_table: bool = True) -> Path:
+        """Writes TOML text, or a list of tasks as JSON Lines, to a new file in `directory`.
+
+        Tasks name the gates and counters of their test by absolute paths, which are no inputs. So a job that has such a
+        path and no table `external` gets an empty one.
+        """
+        text = job if isinstance(job, str) else json.dumps(job)
+        has_table = re.search(r'\[external\]|^\s*external\s*[.=]|"external":', text, re.MULTILINE)
+        if adds_external_table and not has_table and str(self.directory.parent) in text:
+            job = job + "\n[external]\n" if isinstance(job, str) else add_job_keys(job, external={})
         self._job_file_count += 1
         path = self.directory / f"job-{self._job_file_count}.{'toml' if isinstance(job, str) else 'jsonl'}"
         path.write_text(job if isinstance(job, str) else "".join(json.dumps(task) + "\n" for task in job))

@@ -44,11 +44,13 @@ class Pipeline:
         for sample, text in reads.items():
             (self.cluster.directory / f"{sample}.txt").write_text(text)
 
-    def resume(self, job=JOB, exit_code=0):
+    def resume(self, job=JOB, *options, exit_code=0):
         """Returns the sorted names of the tasks that ran."""
         self.log_path.write_text("")
         path = self.cluster.write_job(job.replace("LOG", LOG_COMMAND.format(self.log_path)))
-        self.stderr = self.cluster.run("run", path, "--results", self.results, "--resume", exit_code=exit_code).stderr
+        self.stderr = self.cluster.run(
+            "run", path, "--results", self.results, "--resume", *options, exit_code=exit_code
+        ).stderr
         return sorted(self.log_path.read_text().split())
 
     def read_calls(self):
@@ -219,7 +221,8 @@ def test_reordered_samples_outdate_only_commands_that_use_the_index(cluster, res
     pipeline.set_samples(a="", b="", c="")
     pipeline.resume(job)
     pipeline.set_samples(b="", a="", c="")
-    assert pipeline.resume(job) == ["number/a", "number/b"]
+    assert pipeline.resume(job, exit_code=2) == []
+    assert pipeline.resume(job, "--ignore-env=HANDOFF_TASK_INDEX") == ["number/a", "number/b"]
     assert read_tree(results / "number") == {"b/x": "0\n", "a/x": "1\n", "c/x": "2\n"}
 
 

@@ -10,9 +10,11 @@ from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, 
 JOB = """
 tables = ["samples.csv"]
 hold_on_failure = "1h"
+external.reads = "{fastq}"
 
 [tasks.align]
 for = "sample"
+inputs = "external/reads"
 outputs = "o"
 results = ALIGN_RESULTS
 rerun = "equivalent"
@@ -78,24 +80,12 @@ def test_cell_that_is_also_a_files_source_outdates_tasks_that_read_it_by_path(pr
     project.resume_locally()
     project.write_job(suffix=quality_check)
     assert " 1 remain" in project.resume_locally().stderr
-    os.utime(project.reads, (1, 1))
-    assert " 0 remain" in project.resume_locally().stderr
     project.reads.write_text("new")
     os.utime(project.reads, (1, 1))
     project.resume_locally()
     assert project.read_call() == "hg19 new"
     project.write_job()
     assert " 0 remain" in project.resume_locally().stderr
-
-
-def test_ignored_column_does_not_exempt_another_with_the_same_path(project):
-    project.sheet.write_text(f"sample,Raw,fastq\nA,{project.reads},{project.reads}\n")
-    project.open_gate()
-    project.write_job()
-    project.resume_locally("--ignore-env=Raw")
-    project.reads.write_text("newer")
-    project.resume_locally()
-    assert project.read_call() == "hg19 newer"
 
 
 def test_letter_case_of_header_outdates_results(project):
@@ -106,39 +96,6 @@ def test_letter_case_of_header_outdates_results(project):
         project.resume_locally()
         assert project.read_call() == expected
         assert " 0 remain" in project.resume_locally().stderr
-
-
-@pytest.mark.parametrize("kind", ["directory in a cell", "directory in env", "file in env"])
-def test_changed_directory_or_env_path_needs_a_choice(project, kind):
-    index = project.directory / "index"
-    (index / "part").mkdir(parents=True)
-    (index / "part/data").write_text("old")
-    path = index / "part/data" if kind == "file in env" else index
-    project.sheet.write_text(f"sample,genome\nA,{path if kind == 'directory in a cell' else 'none'}\n")
-    project.job_file.write_text(f"""
-        tables = ["samples.csv"]
-        [tasks.call]
-        for = "sample"
-        outputs = "o"
-        results = "o"
-        env = {{ TMPDIR = "{project.directory}"{"" if kind == "directory in a cell" else f', genome = "{path}"'} }}
-        command = 'find "$genome" -type f | xargs cat > out/o'
-    """)
-    project.results = project.arguments[3] = index / "out"
-    project.resume_locally()
-    project.resume_locally("--ignore-env=genome")
-    (project.directory / "unrelated").touch()
-    assert " 0 remain" in project.resume_locally("--rerun-env=genome").stderr
-    shutil.rmtree(project.results)
-    project.results = project.arguments[3] = project.directory / "out"
-    project.resume_locally()
-    (index / "part/data").write_text("newer")
-    assert "--rerun-env genome" in project.resume_locally("--ignore-env=*", exit_code=2).stderr
-    assert " 0 remain" in project.resume_locally("--ignore-env=genome").stderr
-    project.resume_locally("--rerun-env=genome")
-    assert project.read_call() == "newer"
-    (index / "part/data").unlink()
-    assert " 0 remain" in project.resume_locally().stderr
 
 
 @pytest.mark.parametrize("interruption", ["failure", "only", "deleted result"])
@@ -162,18 +119,17 @@ def test_rerun_env_outdates_reader_of_result_that_ignore_env_kept(project, inter
     assert " 0 remain" in project.resume_locally(REF="hg38").stderr
 
 
-@pytest.mark.parametrize(("name", "expected"), [("REF", "hg38 old"), ("fastq", "hg19 newer")])
-def test_rerun_env_outdates_result_of_adopted_task(start_cluster, project, name, expected):
+def test_rerun_env_outdates_result_of_adopted_task(start_cluster, project):
     cluster = start_cluster(worker_count=0)
     restart_worker(cluster, "hg19")
     project.write_job(delivers_alignment=False)
     cluster.run(*project.arguments, exit_code=1)
-    restart_worker(cluster, "hg38") if name == "REF" else project.reads.write_text("newer")
+    restart_worker(cluster, "hg38")
     project.open_gate()
-    assert "took over 1 " in cluster.run(*project.arguments, "--ignore-env", name).stderr
+    assert "took over 1 " in cluster.run(*project.arguments, "--ignore-env=REF").stderr
     assert " 0 remain" in cluster.run(*project.arguments).stderr
-    cluster.run(*project.arguments, "--rerun-env", name)
-    assert project.read_call() == expected
+    cluster.run(*project.arguments, "--rerun-env=REF")
+    assert project.read_call() == "hg38 old"
     assert " 0 remain" in cluster.run(*project.arguments).stderr
 
 
@@ -211,15 +167,18 @@ def start_detached_job(cluster, project):
     client.wait()
 
 
-@pytest.mark.parametrize(("name", "expected"), [("REF", "hg38 old"), ("fastq", "hg19 newer")])
-@pytest.mark.parametrize("ignores", [False, True])
+@pytest.mark.parametrize(
+    ("name", "expected", "ignores"),
+    [("REF", "hg38 old", False), ("REF", "hg38 old", True), ("fastq", "hg19 newer", False)],
+)
 def test_resume_of_outdated_live_job_fails_unless_the_change_is_ignored(
     start_cluster, project, name, expected, ignores
 ):
     cluster = start_cluster(worker_count=0)
     start_detached_job(cluster, project)
     restart_worker(cluster, "hg38") if name == "REF" else project.reads.write_text("newer")
-    assert f"--ignore-env {name}" in cluster.run("submit", *project.arguments[1:], exit_code=2).stderr
+    expected_text = "--ignore-env REF" if name == "REF" else "input external/reads has changed"
+    assert expected_text in cluster.run("submit", *project.arguments[1:], exit_code=2).stderr
     client = cluster.spawn("second", *project.arguments, "--ignore-env" if ignores else "--rerun-env", name)
     wait_until(lambda: "attaching" in cluster.read_log("second"))
     assert ("may be outdated" in cluster.read_log("second")) != ignores
@@ -271,53 +230,45 @@ def test_uploaded_script_gets_the_task_index(project, kind):
 def write_directory_reader(project, directory):
     project.job_file.write_text(f"""
         axes.sample = ["A"]
+        external.data = "{directory}"
         [tasks.call]
         for = "sample"
         outputs = "o"
         results = "o"
-        env.DATA = "{directory}"
-        command = 'cat "$DATA/z/z/reads" > out/o'
+        inputs = "external/data"
+        command = 'cat in/external/data/z/z/reads > out/o'
     """)
 
 
-@pytest.mark.parametrize("kind", ["many entries", "too many entries", "results directory", "cycle of links"])
+@pytest.mark.parametrize("kind", ["many entries", "results directory", "cycle of links"])
 def test_change_anywhere_in_a_directory_is_noticed(project, kind):
     directory = project.directory / "data"
     reads = directory / "z/z/reads"
     reads.parent.mkdir(parents=True)
     reads.write_text("old")
-    link_count = {"many entries": 10_100, "too many entries": 100_100}.get(kind, 0)
+    (directory / "z/source").touch()
+    link_count = 10_100 if kind == "many entries" else 0
     for index in range(link_count):
-        # Hard links are cheap, and ext4 allows 65,000 per file.
-        if index % 50_000 == 0:
-            source = directory / f"source-{index}"
-            source.touch()
-        os.link(source, directory / f"file-{index}")
+        os.link(reads.parent.parent / "source", directory / f"file-{index}")
     if kind == "results directory":
         (directory / ".handoff").mkdir()
     if kind == "cycle of links":
         for name in "abc":
             (directory / name).symlink_to(directory)
     write_directory_reader(project, directory)
+    if kind == "cycle of links":
+        assert "a subdirectory of itself" in project.resume_locally(exit_code=2).stderr
+        return
     project.resume_locally()
-    if kind == "too many entries":
-        assert "has over 100000 entries" in project.resume_locally(exit_code=2).stderr
-    else:
-        assert " 0 remain" in project.resume_locally().stderr
-    reads.write_text("newer")
-    assert "--rerun-env DATA" in project.resume_locally(exit_code=2).stderr
-    project.resume_locally("--rerun-env=DATA")
-    assert project.read_call() == "newer"
-    project.resume_locally("--ignore-env=DATA")
     assert " 0 remain" in project.resume_locally().stderr
+    reads.write_text("newer")
+    project.resume_locally()
+    assert project.read_call() == "newer"
 
 
-def test_own_results_below_a_link_do_not_change_the_directory(project, tmp_path):
-    (project.directory / "z/z").mkdir(parents=True)
-    (project.directory / "z/z/reads").write_text("old")
+def test_directory_that_a_link_leads_results_to_is_refused(project, tmp_path):
     (tmp_path / "other-disk").mkdir()
     project.results.mkdir()
     (project.results / "call").symlink_to(tmp_path / "other-disk")
-    write_directory_reader(project, project.directory)
-    project.resume_locally()
-    assert " 0 remain" in project.resume_locally().stderr
+    write_directory_reader(project, tmp_path / "other-disk")
+    assert "which overlaps" in project.resume_locally(exit_code=2).stderr

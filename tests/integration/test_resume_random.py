@@ -187,7 +187,8 @@ def test_resume_has_the_verdict_and_results_of_a_fresh_run(cluster, results, tmp
         fresh_directory = tmp_path / f"fresh-{step}"
         expected_exit_code = cluster.run("run", job, "--results", fresh_directory, exit_code=None).returncode
         assert expected_exit_code in (0, 1)
-        cluster.run("run", job, "--results", results, "--resume", exit_code=expected_exit_code)
+        choice = "--rerun-env=HANDOFF_TASK_INDEX"  # The step `variables` reads it without naming it.
+        cluster.run("run", job, "--results", results, "--resume", choice, exit_code=expected_exit_code)
         # Results of removed rows, and outdated ones of failed tasks, stay in the directory.
         assert read_tree(fresh_directory).items() <= read_tree(results).items()
         if expected_exit_code == 0:
@@ -196,8 +197,10 @@ def test_resume_has_the_verdict_and_results_of_a_fresh_run(cluster, results, tmp
 
 EXTERNAL_JOB = """
 tables = ["samples.csv"]
+external.reads = "{reads}"
 
 [tasks.align]
+inputs = ["external/reads"]
 for = ["sample"]
 outputs = ["o"]
 rerun = "@rerun"

@@ -6,6 +6,7 @@ import pytest
 from harness import read_tree, run_handoff
 
 JOB = r"""
+external = {}
 [tasks.align]
 outputs = "o"
 results = "o"

@@ -9,6 +9,7 @@ from harness import TIMEOUT_SECONDS, read_tree, run_handoff, wait_until
 JOB = """
 tables = ["samples.csv"]
 env.REF = "hg19"
+external = {}
 tasks.trim = { for = "sample", outputs = "o", command = "echo $reads > out/o" }
 tasks.align = { for = "sample", inputs = "trim/o", outputs = "o", results = "o", command = "cp in/trim/o out" }
 tasks.call = { inputs = "align/o", outputs = "o", results = "o", command = "cat in/align/*/o > out/o" }
@@ -129,6 +130,7 @@ def test_changed_column_and_variable_are_named(pipeline):
 def make_split_job(split_command, rerun):
     consumer = '{ inputs = "split/o", outputs = "o", results = "o", command = "cp in/split/o out" }'
     return f"""
+        external = {{}}
         tasks.split = {{ outputs = "o", rerun = "{rerun}", command = "{split_command} > out/o" }}
         tasks.train = {consumer}
         tasks.test = {consumer}

@@ -5,7 +5,7 @@ import re
 
 import pytest
 from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
-from test_resume_lineage import NONCE, check_nothing_remains, make_task, resume
+from test_resume_lineage import NONCE, make_task, resume
 
 
 def write_sheet_job(cluster, name, sheet, prefix="true", keys=""):
@@ -38,22 +38,6 @@ def test_directory_result_that_contains_a_manifest_is_replaced(cluster, results)
         assert (results / "bundle/x/.handoff/manifest").read_text() == f"{version}\n"
 
 
-def test_own_result_does_not_change_the_directory_in_a_cell(cluster, results):
-    notes = results / "align/S1/notes"
-    notes.parent.mkdir(parents=True)
-    notes.write_text("a")
-    job = write_sheet_job(cluster, "samples", f"sample,directory\nS1,{notes.parent}\n")
-    resume(cluster, job, results)
-    check_nothing_remains(cluster, job, results)
-    notes.write_text("longer")
-    assert "--rerun-env directory" in resume(cluster, job, results, exit_code=2)
-
-
-def test_root_directory_in_a_cell_is_not_recorded(cluster, results):
-    resume(cluster, write_sheet_job(cluster, "samples", "sample,control\nS1,/\n"), results)
-    assert "\t/\t" not in (results / ".handoff/manifest").read_text()
-
-
 def test_unrecorded_result_below_a_directory_in_env_is_replaced(cluster, tmp_path):
     project = tmp_path / "project"
     (project / "out/t").mkdir(parents=True)
@@ -83,7 +67,9 @@ def test_attach_depends_neither_on_external_records_nor_on_the_claim(cluster, re
 def test_touch_of_a_source_that_files_names_by_a_relative_path_outdates_nothing(cluster, results):
     reads = cluster.directory.resolve() / "reads"
     reads.write_text("a")
-    job = write_sheet_job(cluster, "samples", f"sample,path\nS1,{reads}\n", keys='files.reads = "./reads"')
+    job = write_sheet_job(
+        cluster, "samples", f"sample,path\nS1,{reads}\n", keys='files.reads = "./reads"\nexternal = {}'
+    )
     job.write_text(job.read_text() + 'inputs = ["files/reads"]\n')
     resume(cluster, job.name, results, cwd=cluster.directory)
     os.utime(reads, (1, 1))

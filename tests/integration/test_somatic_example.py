@@ -72,9 +72,9 @@ def check_calls(example: Path, results: Path, work_directory: Path) -> None:
     assert (results / REPORT_PATH).read_text().splitlines() == planted
 
 
-def resume_job(cluster: Cluster, example: Path, results: Path) -> set[str]:
+def resume_job(cluster: Cluster, example: Path, results: Path, *options: str) -> set[str]:
     """Returns the names of the tasks that ran."""
-    status = cluster.get_json("run", example / "job.toml", "--results", results, "--resume")
+    status = cluster.get_json("run", example / "job.toml", "--results", results, "--resume", *options)
     return {name for name, task in cluster.get_tasks(status["id"]).items() if task["attempt_count"] > 0}
 
 
@@ -94,7 +94,10 @@ def test_calls_equal_serial_run_before_and_after_a_tumor_is_added(
     sheet.write_text(sheet.read_text().replace("notes\n", "notes\n" + new_row).replace("archived", "restored"))
     generate_data(example)
 
-    assert resume_job(cluster, example, results) == list_tasks_of_tumor("P2-metastasis")
+    # The new row is the first, so it moves the other tasks.
+    assert resume_job(cluster, example, results, "--ignore-env=HANDOFF_TASK_INDEX") == list_tasks_of_tumor(
+        "P2-metastasis"
+    )
     check_calls(example, results, tmp_path / "second serial run")
 
 

@@ -1,6 +1,7 @@
 #include "scheduler/api/queries.h"
 
 #include "base/units.h"
+#include "job/outside_state.h"
 #include "job/resumed_graph.h"
 #include "protocol/environment.h"
 #include "scheduler/api/status.h"
@@ -218,12 +219,13 @@ void list_result_paths(const Job& job, const pb::ListRequest& request, pb::Clien
       [&](ObjectIndex object) { reply->add_result_paths(get_name(object)); });
 }
 
-void list_external_files(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+void list_outside_entries(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
   if (job.graph == nullptr) return;
+  const GraphData& data = job.graph->get_data();
   list_page(
-      request, job.graph->get_external_file_count(), reply, [](size_t) { return "recorded"; },
-      [&](size_t index) { return job.graph->get_external_file(index).path(); },
-      [&](size_t index) { *reply->add_external_files() = job.graph->get_external_file(index); });
+      request, count_outside_entries(data), reply, [](size_t) { return "recorded"; },
+      [](size_t) { return std::string(); },
+      [&](size_t index) { add_outside_entry(data, index, reply->mutable_outside_state()); });
 }
 
 void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
@@ -309,9 +311,9 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
     case pb::ClientRequest::kResults:
       if (const Job* job = find_job(request.results().job())) list_result_paths(*job, request.results(), reply);
       break;
-    case pb::ClientRequest::kExternalFiles:
-      if (const Job* job = find_job(request.external_files().job()))
-        list_external_files(*job, request.external_files(), reply);
+    case pb::ClientRequest::kOutsideState:
+      if (const Job* job = find_job(request.outside_state().job()))
+        list_outside_entries(*job, request.outside_state(), reply);
       break;
     case pb::ClientRequest::kDefinitionOfJob:
       if (const Job* job = find_job(request.definition_of_job()); job != nullptr && job->graph != nullptr)

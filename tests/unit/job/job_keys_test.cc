@@ -186,7 +186,7 @@ TEST_F(JobKeysTest, InputIsOptionalUnlessItIsAlsoRequired) {
   EXPECT_THAT(objects, ElementsAre(1, 2));
 }
 
-TEST_F(JobKeysTest, TaskGetsItsIndexOnlyIfItsFingerprintCoversIt) {
+TEST_F(JobKeysTest, FingerprintCoversTheIndexOnlyIfTheTaskNamesIt) {
   write_text("scripts/run.sh", "echo $HANDOFF_TASK_INDEX");
   const std::string job = R"(tables = "sheet.csv"
 files = {script = "scripts/run.sh", scripts = "scripts", data = "a1"}
@@ -200,11 +200,9 @@ tasks.plain = {for = "sample", inputs = "files/data", command = "x"})";
   write_text("sheet.csv", "sample\nA\nB\n");
   load_job("job.toml", job);
   for (const std::string name : {"command/B", "script/B", "directory/B", "plain/B"}) {
-    EXPECT_EQ(get_spec(name).hides_index(), name == "plain/B") << name;
     EXPECT_EQ(graph_->get_fingerprint(get_task(name)) == before->get_fingerprint(before->find_task(name).value()),
               name == "plain/B");
   }
-  EXPECT_FALSE(build_spec(*get_value(compile_plain_array("1-2", {"x"})).graph, 0).hides_index());
 }
 
 TEST_F(JobKeysTest, RefusesUnpairedSurrogateAndKeepsRawBytes) {

@@ -1,5 +1,4 @@
 // The overrides of --set.
-#include "job/external_inputs.h"
 #include "job_test_support.h"
 
 namespace handoff {
@@ -33,16 +32,12 @@ class OverrideTest : public JobTest {
     write_text("b.csv", "sample\nB\n007\n");
   }
 
-  // Returns the stored form of the graph without the content of the job file, or the error message.
+  // Returns the stored form of the graph, or the error message.
   std::string compile_job(std::string_view text, const Strings& overrides = {}) {
     const std::string name = text.starts_with('{') ? "job.jsonl" : "job.toml";
     write_text(name, text);
     const absl::StatusOr<CompiledJob> job = load_job_file(directory_ / name, {.overrides = overrides});
-    if (!job.ok()) return std::string(get_message(job.status()));
-    GraphData data = job->graph->get_data();
-    const std::string content = format_source_content({text.size(), hash_bytes(text)});
-    data.source_paths.erase(data.source_paths.find(content), content.size() + 1);
-    return encode_graph(data);
+    return job.ok() ? job->graph->serialize() : std::string(get_message(job.status()));
   }
 };
 

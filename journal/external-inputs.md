@@ -1,0 +1,50 @@
+# Declaring the inputs outside the sandbox
+
+## The problem
+
+Release 0.5.0 searched cells, `env` values and commands for absolute paths, recorded their sizes and times at each submit, and asked for
+`--ignore-env` or `--rerun-env` where it could not tell an input from a log. Each fix added a case: paths after `>`, `tee` or `touch`,
+empty files, paths that are results of the job, paths that appear, return or hang. At that release, 13 scripts still showed a wrong result,
+an endless rerun or a hang, and two more lines of the README did. A computed path, a program or a URL was never noticed.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Search more cleverly | The open cases conflict: a missing path in a command is a destination in one script and a late input in the next |
+| Trace the tasks | On prototypes of 0.5.0, ptrace and seccomp notification cost nothing on bwa and 75% on Python's imports, but both disable set-user-ID programs such as Apptainer's. Landlock breaks bubblewrap and Apptainer |
+| Declare the inputs, and keep their versions beside the fingerprint, by job | This was the earlier mechanism. Takeovers, attaches and supplied results each needed their own comparison |
+| **Declare the inputs, and put their versions into the fingerprint** | The plan of a resume, the takeover and the digests need nothing new. Chosen |
+
+Entries are matched by the code of `[files]`: they are provisional tasks until the graph is finished, and are then moved to arrays of their
+own, so the scheduler only copies them into a task's spec. They are not in `HANDOFF_INPUTS`, because declaring an input must not change what
+a command reads.
+
+## Declaring an entry later
+
+A version in the fingerprint would recompute a campaign on the day that it declares its reference. Renaming the fingerprints in the manifest
+would touch every kind of line, and could not rename those of a held job. Instead the task keeps its fingerprint, and a `declared` line says which
+versions that now stands for. The evidence is the change time, or the record of 0.5.0 if there is one.
+
+The first form of that rule, "the earlier inputs are a subset and the others are old", was wrong in three ways:
+
+- A task that gathers an entry gains a path with a new sample, whose file may be old. So the manifest records which step has listed which entry.
+- `cat in/external/*` reads a new entry without naming it. Such a command always runs again.
+- Switching a symbolic link, or renaming a directory, leaves the file's change time alone. The links and renamed directories on the way count too.
+
+Release 0.5.0 did not record when it submitted a job. For a path that it did not record either, the job's first delivery stands in.
+
+## The guard
+
+Without a guard, a job of 0.5.0 would lose its tracking silently. A job without the table is therefore refused at the first resume that would keep
+work, if its text has a path. That search decides nothing about a result, so a false positive such as `awk '/chr/'` costs one line, `external = {}`.
+
+## Hung mounts
+
+The storage library reads a version on a thread, with a timeout. That is enough for a worker, but a client with a thread in an uninterruptible FUSE
+call cannot exit. So a submit reads paths in up to eight child processes, and fails after 10 s without progress.
+
+## The task index
+
+`HANDOFF_TASK_INDEX` was unset unless the job named it, so every task of an installed script used the same seed. Putting the index into every fingerprint
+would rerun a cohort after one removed sample. It is now always set and recorded by fingerprint, and a moved index is a changed variable, with one choice.

@@ -1,0 +1,38 @@
+#include "runtime/external_check.h"
+
+#include <fmt/format.h>
+
+#include "protocol/task_spec.h"
+#include "storage/source_version.h"
+#include "storage/url.h"
+
+namespace handoff::worker {
+
+std::optional<pb::AttemptExit> check_external_inputs(Storage& storage, const pb::TaskSpec& spec,
+                                                     std::string_view phase) {
+  if (spec.external_inputs().empty()) return std::nullopt;
+  std::vector<std::string> locations;
+  for (const pb::ExternalInput& input : spec.external_inputs()) locations.push_back(input.source().location());
+  const std::vector<absl::StatusOr<pb::VersionedSource>> sources = read_source_versions(storage, locations);
+  for (int index = 0; index < spec.external_inputs_size(); ++index) {
+    const pb::ExternalInput& input = spec.external_inputs(index);
+    const absl::StatusOr<pb::VersionedSource>& source = sources[index];
+    const std::string_view version = source.ok() ? std::string_view(source->version()) : kAbsentVersion;
+    pb::AttemptExit exit;
+    if (!source.ok() && !absl::IsNotFound(source.status())) {
+      exit.set_outcome(absl::IsUnavailable(source.status()) ? pb::OUTCOME_STORAGE_UNAVAILABLE : pb::OUTCOME_FAILED);
+      exit.set_message(
+          fmt::format("cannot check input external/{} {}: {}", input.name(), phase, get_message(source.status())));
+      return exit;
+    }
+    if (version == input.source().version()) continue;
+    exit.set_outcome(pb::OUTCOME_SOURCE_CHANGED);
+    exit.set_message(fmt::format("input external/{} has changed since the submit: {} has version={} {} instead of {}",
+                                 input.name(), describe_url(locations[index]), version, phase,
+                                 input.source().version()));
+    return exit;
+  }
+  return std::nullopt;
+}
+
+}  // namespace handoff::worker

@@ -1,0 +1,143 @@
+// The [external] table, and the suggestion for a job without one.
+#include "job/resumed_graph.h"
+#include "job_test_support.h"
+
+namespace handoff {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class ExternalTableTest : public JobTest {
+ protected:
+  void SetUp() override {
+    for (const char* name : {"A1", "A2", "B1", "db"}) write_text(name, name);
+    write_text("sheet.csv", "sample,lane,fastq,sites\nA,1,A1,db\nA,2,A2,db\nB,1,B1,\n");
+  }
+
+  // Returns NAME=FILE for each external input of the task.
+  Strings get_external_inputs(std::string_view task_name) const {
+    Strings inputs;
+    const pb::TaskSpec spec = get_spec(task_name);
+    for (const pb::ExternalInput& input : spec.external_inputs())
+      inputs.push_back(input.name() + "=" + std::filesystem::path(input.source().location()).filename().string());
+    return inputs;
+  }
+
+  uint64_t get_fingerprint(std::string_view name) const { return graph_->get_fingerprint(get_task(name)); }
+
+  std::string suggest_table(const std::string& command) {
+    load_job("job.toml", "tasks.a.command = '''" + command + "'''");
+    const size_t start = job_.external_suggestion.find("[external]\n");
+    return start == std::string::npos ? "" : job_.external_suggestion.substr(start);
+  }
+};
+
+constexpr std::string_view kJob = R"(tables = "sheet.csv"
+files.script = "db"
+external = {reads = "{fastq}", lane = "{sample}{lane}", sites = "{sites}"}
+tasks.align = {for = ["sample", "lane"], inputs = ["external/reads", "files/script"], outputs = "o", command = "x"}
+[tasks.merge]
+for = "sample"
+inputs = ["external/lane", "align/o"]
+optional_inputs = ["external/sites", "files/script"]
+command = "x")";
+
+TEST_F(ExternalTableTest, MatchesLikeFilesAndAddsNoTask) {
+  load_job("job.toml", kJob);
+  EXPECT_THAT(get_task_names(),
+              ElementsAre("align/A/1", "align/A/2", "align/B/1", "merge/A", "merge/B", "files/script"));
+  EXPECT_EQ(graph_->get_array_count(), 3);
+  EXPECT_THAT(get_external_inputs("align/A/2"), ElementsAre("reads=A2"));
+  EXPECT_THAT(get_external_inputs("merge/A"), ElementsAre("1/lane=A1", "2/lane=A2", "sites=db"));
+  EXPECT_THAT(get_external_inputs("merge/B"), ElementsAre("1/lane=B1"));
+  EXPECT_THAT(get_input_paths("merge/B"), ElementsAre("align/1/o", "files/script"));
+  const auto inputs = graph_->get_inputs(get_task("merge/B"));
+  EXPECT_FALSE(graph_->is_optional_input(get_task("merge/B"), inputs[0]));
+  EXPECT_TRUE(graph_->is_optional_input(get_task("merge/B"), inputs[1]));
+}
+
+TEST_F(ExternalTableTest, VersionChangesFingerprintsButNotTheDefinition) {
+  load_job("job.toml", kJob);
+  const uint64_t definition = hash_job_definition(*graph_);
+  const uint64_t fingerprints[] = {get_fingerprint("align/A/1"), get_fingerprint("align/A/2")};
+  write_text("A2", "resequenced");
+  load_job("job.toml", kJob);
+  EXPECT_EQ(get_fingerprint("align/A/1"), fingerprints[0]);
+  EXPECT_NE(get_fingerprint("align/A/2"), fingerprints[1]);
+  EXPECT_EQ(hash_job_definition(*graph_), definition);
+  std::string other_job(kJob);
+  load_job("job.toml", other_job.replace(other_job.find("{fastq}"), 0, "./"));
+  EXPECT_NE(get_fingerprint("align/A/1"), fingerprints[0]);
+  EXPECT_NE(hash_job_definition(*graph_), definition);
+}
+
+TEST_F(ExternalTableTest, EmptyTableChangesNothingAndTheNameStaysUsable) {
+  const std::string job = R"(tasks.external = {outputs = "o", command = "x"}
+tasks.b = {inputs = "external/o", command = "x"})";
+  load_job("job.toml", job);
+  const std::string encoding = encode_graph(graph_->get_data(), /*version=*/3);
+  load_job("job.toml", "external = {}\n" + job);
+  EXPECT_EQ(encode_graph(graph_->get_data(), /*version=*/3), encoding);
+  EXPECT_THAT(get_input_paths("b"), ElementsAre("external/o"));
+}
+
+TEST_F(ExternalTableTest, JsonLinesHasTheTableOnTheLineOfTheJob) {
+  load_job("job.jsonl", R"({"name":"a","command":"x","inputs":["external/*","files/*"]}
+{"external":{"db":"db","a/b":"A1"},"files":{"f":"B1"}})");
+  EXPECT_THAT(get_external_inputs("a"), ElementsAre("db=db", "a/b=A1"));
+  EXPECT_THAT(get_input_paths("a"), ElementsAre("files/f"));
+  load_job("job.jsonl", "{\"external\":{}}\n{\"name\":\"a\",\"command\":\"/bin/x\"}");
+  EXPECT_EQ(job_.external_suggestion, "");
+}
+
+TEST_F(ExternalTableTest, RefusesBadEntries) {
+  const std::string reader = "\ntasks.a = {inputs = 'external/db', command = 'x'}";
+  expect_errors(
+      "job.toml",
+      {{"external.db = 'db'\nexternal.other = 'db'" + reader, "job.toml:2", "no task lists external input \"other\""},
+       {"external.bd = 'db'" + reader, "job.toml:2", "[external] has no entry \"db\""},
+       {"external.db = ''" + reader, "job.toml:1", "is empty"},
+       {"external.db = 1" + reader, "job.toml:1", "must be a path"},
+       {"external.db = '{sample}'" + reader, "job.toml:1", "sample"},
+       {"external.db = 'gopher://localhost/db'" + reader, "job.toml:1", "cannot read external/db"},
+       {"external.db = 'db'\ntasks.external.command = 'x'" + reader, "job.toml:1", "is reserved"},
+       {"external.db = 'db'", "job.toml:1", "the job has no tasks"}});
+  expect_errors("job.jsonl", {{"{\"external\":{\"db\":\"db\"}}\n{\"name\":\"a\",\"command\":\"x\"}", "job.jsonl:1",
+                               "no task lists external input"}});
+}
+
+TEST_F(ExternalTableTest, SuggestsEachAbsolutePathOrUrl) {
+  for (const char* command :
+       {"cat /d/ref", "cat ${REF:-/d/ref}", "x --in=/d/ref,y", "x > '/d/ref'", "x -B /d/ref:/d/ref",
+        R"-(python3 -c "open(\"/d/ref\")")-", "cat /d/ref\\\n > out/x", "(/d/ref)"}) {
+    EXPECT_EQ(suggest_table(command), "[external]\nref = \"/d/ref\"\n# In the inputs of a: \"external/ref\"")
+        << command;
+  }
+  EXPECT_THAT(suggest_table("cat /d/ref/$x.fq"), HasSubstr("ref = \"/d/ref/\"\n"));
+  EXPECT_THAT(suggest_table("cat s3://b/a.fa /a.fa"), HasSubstr("a_fa = \"s3://b/a.fa\"\na_fa_2 = \"/a.fa\"\n"));
+  EXPECT_THAT(suggest_table("get 'https://localhost/ref?token=7'"), testing::Not(HasSubstr("token")));
+}
+
+TEST_F(ExternalTableTest, SuggestsNothingForDevicesAndRelativePaths) {
+  for (const char* command : {"cat /dev/null in/*/x", "cat \"$d\"/ref ${d}/ref $(pwd)/ref ./ref",
+                              "echo $((4 / 2)) a//b", "awk '/^#/ {print}'", "sed 's/a/b/' in/\"$x\"/y"})
+    EXPECT_EQ(suggest_table(command), "") << command;
+}
+
+TEST_F(ExternalTableTest, SuggestsCellsUnlessFilesUsesThem) {
+  write_text("sheet.csv", fmt::format("sample,Fastq,url\nA,{},x\nB,{},s3://b/k\n", (directory_ / "A1").string(),
+                                      (directory_ / "B1").string()));
+  const std::string job = "tables = 'sheet.csv'\ntasks.a = {for = 'sample', command = 'x'";
+  load_job("job.toml", job + "}");
+  EXPECT_THAT(job_.external_suggestion, HasSubstr("[external]\nfastq = \"{fastq}\"\nurl = \"{url}\"\n#"));
+  load_job("job.toml", job + ", inputs = 'files/f', env.REF = '/ref'}\nfiles.f = '{fastq}'");
+  EXPECT_THAT(job_.external_suggestion,
+              EndsWith("]\nREF = \"/ref\"\nurl = \"{url}\"\n# In the inputs of a: \"external/REF\", \"external/url\""));
+  load_job("job.toml", job + ", columns = []}");
+  EXPECT_EQ(job_.external_suggestion, "");
+}
+
+}  // namespace
+}  // namespace handoff
