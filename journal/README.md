@@ -37,6 +37,7 @@ describes the present.
 | [location-tracking](location-tracking.md) | Knowing each object's holders through restarts |
 | [reference-counting](reference-counting.md) | Deleting an object as soon as nothing needs it |
 | [stored-copies](stored-copies.md) | Replicas at a URL, their cleanup, and exports in place of a collector |
+| [imports](imports.md) | Inputs from URLs as tasks, how far they run ahead, and writes that land late |
 | [rollback](rollback.md) | Reruns that change bytes |
 | [heartbeats](heartbeats.md) | Keeping leases while the scheduler is saturated |
 

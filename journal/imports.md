@@ -26,7 +26,7 @@ describe. The scheduler now compares the checksum of a repeated import with that
 between two jobs.
 
 A missing source or a refused credential uses retries, because one worker may lack the mount or the credential, and the usual rule
-then suspends that worker. Waiting without end, as for a write, would turn a typing error into a job that hangs.
+then suspends that worker. Waiting without end, as for a write, would let a job hang if no worker has the credential.
 
 ## How far ahead
 
@@ -58,13 +58,13 @@ Measured on real processes: 80 samples with two files of 1 MiB, each request del
 | Files | 0.5 s |
 | MinIO on loopback, one HEAD each, 32 at a time | 1.1 s |
 | The same through the tests' Python proxy, which stands for a slow endpoint | 16.4 s |
-| Through that proxy, with one listing | LISTING_TIME |
+| Through that proxy, with one listing | 1.0 s, and 20 requests |
 
 A directory with at least 256 sources is listed. A listing's pages follow each other, so it is abandoned at four keys per source.
 Sources in directories of their own still take one request each.
 
 With at most 8 assigned imports per worker, 20,000 imports of a few bytes and their readers took 22 to 43 s on two workers, against 11 s as
-uploads. Each import stays assigned during its sync and its report. With 32 assigned and 8 running they take RUN_TIME.
+uploads. Each import stays assigned during its sync and its report. With 32 assigned and 8 running they take 12 to 14 s.
 
 The worker hashes an import after its download, like any output. A file of 2 GiB took 3.0 to 3.9 s until its reader had run, against
 2.4 s for `cp` and `sync`, so hashing on the way was not built.
