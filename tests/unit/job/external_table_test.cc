@@ -103,7 +103,7 @@ TEST_F(ExternalTableTest, RefusesBadEntries) {
        {"external.db = '{sample}'" + reader, "job.toml:1", "sample"},
        {"external.db = 'gopher://localhost/db'" + reader, "job.toml:1", "cannot read external/db"},
        {"external.db = 'db'\ntasks.external.command = 'x'" + reader, "job.toml:1", "is reserved"},
-       {"external.db = 'db'", "job.toml:1", "the job has no tasks"}});
+       {"external.db = 'db'", "job.toml:1", "no task lists"}});
   expect_errors("job.jsonl", {{"{\"external\":{\"db\":\"db\"}}\n{\"name\":\"a\",\"command\":\"x\"}", "job.jsonl:1",
                                "no task lists external input"}});
 }
