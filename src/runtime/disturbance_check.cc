@@ -7,7 +7,9 @@ namespace {
 
 constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
 // A signal for all processes may reach a task before the supervisor. A failure waits this long for the latter, and
-// longer if such a signal has ended a process. A success waits only if the worker has just had a signal.
+// longer if such a signal has ended a process. So does a success if the worker has just had a signal. Any other
+// success waits for this share of its run time, so that the wait costs little and protects the long tasks.
+constexpr int kRunTimePerGrace = 1000;
 constexpr TimeUs kFailureGraceUs = 250 * kMillisecond;
 constexpr TimeUs kSignalGraceUs = 500 * kMillisecond;
 constexpr TimeUs kSignalPollIntervalUs = 10 * kMillisecond;
@@ -30,9 +32,12 @@ void DisturbanceCheck::check_exit(Sandbox& sandbox, bool has_terminated_process,
     excuse_by_full_disk(sandbox, exit);
   }
 
-  const TimeUs deadline_us = has_terminated_process ? get_time_us() + kSignalGraceUs
-                             : succeeded            ? worker_signaled_at_us_ + kSignalGraceUs
-                                                    : get_time_us() + kFailureGraceUs;
+  const TimeUs now_us = get_time_us();
+  const TimeUs success_grace_us = std::min(kSignalGraceUs, (now_us - sandbox.started_at_us) / kRunTimePerGrace) /
+                                  kSignalPollIntervalUs * kSignalPollIntervalUs;
+  const TimeUs deadline_us = has_terminated_process ? now_us + kSignalGraceUs
+                             : succeeded ? std::max(now_us + success_grace_us, worker_signaled_at_us_ + kSignalGraceUs)
+                                         : now_us + kFailureGraceUs;
   while (!supervisor_.was_signaled_since(sandbox.started_at_us)) {
     if (get_time_us() >= deadline_us || sandbox.process.wait_for_kill(kSignalPollIntervalUs)) return;
   }

@@ -215,8 +215,10 @@ void UsageMonitor::run_memory_measurements(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     const std::vector<std::shared_ptr<Measurement>> measurements = measurements_;
     lock.unlock();
-    // The status of an orphan counts if it is still a zombie at its command's exit.
-    if (!is_tick && !measurements.empty()) launcher_.collect_orphans();
+    if (!is_tick && !measurements.empty()) {
+      launcher_.collect_orphans();  // The status of one that is still a zombie at its command's exit counts.
+      free_space_.measure_bytes();  // Only a sample shows that other programs have briefly filled the file system.
+    }
     for (const std::shared_ptr<Measurement>& measurement : measurements) {
       if (is_tick) report_background_processes(*measurement);
       if (now_us < measurement->memory_due_us) continue;

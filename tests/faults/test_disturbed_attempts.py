@@ -112,13 +112,13 @@ def is_signal_pending(process_id, signal_number):
     return int(mask, 16) >> (signal_number - 1) & 1
 
 
-def submit_task_that_exits_with_0_on_sigterm(cluster, tmp_path):
+def submit_task_that_exits_with_0_on_sigterm(cluster, tmp_path, **keys):
     """Returns the job's id and the process group of the running task."""
     command = (
         f"trap 'exit 0' TERM; echo 1 > out/x; echo $$ > {tmp_path}/new; mv {tmp_path}/new {tmp_path}/group; "
         f"{make_wait_command(tmp_path / 'release')} & wait; echo 2 >> out/x"
     )
-    job_id = cluster.submit([make_task(command, background="kill")])
+    job_id = cluster.submit([make_task(command, background="kill", **keys)])
     wait_until((tmp_path / "group").exists)
     return job_id, int((tmp_path / "group").read_text())
 
@@ -136,6 +136,16 @@ def test_success_after_a_signal_to_all_processes_is_discarded(cluster, tmp_path,
     wait_until(lambda: cluster.get_tasks(job_id)["t"]["state"] != "running")
     (tmp_path / "release").touch()
     cluster.start_worker()
+    assert collect_results(cluster, job_id) == {"t/x": "1\n2\n"}
+
+
+def test_success_of_a_wrapped_task_is_discarded_if_its_signal_precedes_that_of_the_supervisor(cluster, tmp_path):
+    supervisor_id = get_supervisor_id(cluster.start_worker())
+    job_id, command_id = submit_task_that_exits_with_0_on_sigterm(cluster, tmp_path, wrapper=["env"])
+    os.killpg(os.getpgid(command_id), signal.SIGTERM)
+    wait_until(lambda: not Path(f"/proc/{command_id}").exists())
+    os.kill(supervisor_id, signal.SIGTERM)
+    (tmp_path / "release").touch()
     assert collect_results(cluster, job_id) == {"t/x": "1\n2\n"}
 
 
