@@ -57,8 +57,8 @@ the worker's under an overlay. A descriptor of the source would follow renames, 
 
 ## Results
 
-`tests/integration/test_ordinary_commands.py` with `HANDOFF_RUN_COUNT=200` has 15 commands. None of the 3,000 runs failed without a wrapper, under `env`
-or under bubblewrap.APPTAINER
+`tests/integration/test_ordinary_commands.py` with `HANDOFF_RUN_COUNT=200` has 15 commands. None of the 3,000 runs failed without a wrapper, under `env`,
+under bubblewrap or under Apptainer 1.4.5, which ran as an unprivileged user on a directory image.
 
 CPU time per task of the worker and all its children, in µs. The two programs alternated on 32 cores at a load average of 30 to 90; the figures are the
 median and the range of 5 runs of 300 to 8,000 tasks.
@@ -83,4 +83,5 @@ In these cases the user's own program exits with 0 after an error.
 | A signal for all processes reaches the task before the supervisor | A success waits 0.5 s for the supervisor's signal if the reaper or an orphan has had one. Otherwise it waits a thousandth of its run time, from 10 s on. With 30 ms between the signals of a 60 s task, 0.5.0 saved the truncated output in 2 of 2 runs, and now none does |
 | An ignored quota error | Nothing. `quotactl_fd` could be sampled like the free space, but the test machine's kernel has no file system with quotas |
 
-The match of "No space left on device" in stderr is gone. It repeated a task that wrote to another full device 12 times, and the samples cover the worker's own.
+The match of "No space left on device" in stderr is gone. It repeated a task that wrote to another full device 12 times. The price is that a refused
+`fallocate`, which never fills the file system, now uses a retry; a `disk` hint sends such a task to a worker with room.

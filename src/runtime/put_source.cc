@@ -17,7 +17,13 @@ bool PutSource::has_changed() const {
 std::optional<PutSource::Identity> PutSource::read_identity() const {
   struct statx status {};
   if (::statx(AT_FDCWD, path_.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return std::nullopt;
-  return Identity{status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec};
+  alignas(file_handle) char buffer[sizeof(file_handle) + MAX_HANDLE_SZ] = {};
+  auto* const handle = reinterpret_cast<file_handle*>(buffer);
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  ::name_to_handle_at(AT_FDCWD, path_.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW);
+  return Identity{status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec,
+                  std::string(buffer, sizeof(buffer))};
 }
 
 }  // namespace handoff::worker

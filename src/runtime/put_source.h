@@ -20,8 +20,9 @@ class PutSource {
   bool has_changed() const;
 
  private:
-  // The inode number and the creation time, because a new file often gets the number of one that was just deleted.
-  using Identity = std::tuple<uint64_t, int64_t, uint32_t>;
+  // A new file often gets the inode number of one that was just deleted. So this also has the creation time and the
+  // file handle, as far as the file system provides them.
+  using Identity = std::tuple<uint64_t, int64_t, uint32_t, std::string>;
 
   std::optional<Identity> read_identity() const;
 

@@ -11,6 +11,7 @@ Usage: logged_task.py SPEC_JSON. Records go to $HISTORY_DIRECTORY/$HANDOFF_WORKE
 import hashlib
 import json
 import os
+import shutil
 import sys
 import time
 from typing import Any
@@ -165,7 +166,12 @@ def run_task(spec: Record) -> int:
             if put_output(name, f"out/{name}") != 0:
                 append_record(log_path, "put_failed", id=identity)
                 return 1
-            write_object(f"out/{name}", {**header, "errors": [f"{task}/{name} was written after its put"]})
+            # Neither a write in place nor a new file may reach the saved bytes. A changed source that still exists
+            # would fail the attempt, so it is deleted in between.
+            late_header = {**header, "errors": [f"{task}/{name} was written after its put"]}
+            write_object(f"out/{name}", late_header)
+            (shutil.rmtree if name.endswith(DIRECTORY_SUFFIX) else os.unlink)(f"out/{name}")
+            write_object(f"out/{name}", late_header)
             if put_output(name, f"out/{name}") == 0:
                 append_record(log_path, "second_put", id=identity)
     append_record(log_path, "end", id=identity, exit_code=int(is_failing))

@@ -45,7 +45,7 @@ def test_write_after_the_put_fails_the_attempt(start_cluster, tmp_path, results)
 def test_put_waits_for_no_process_and_its_source_may_be_deleted(start_cluster, results):
     commands = {
         "deleted": "echo a > f; handoff put x f; rm f",
-        "name-reused": "echo a > f; sleep 0.02; handoff put x f; rm f; echo other > f",
+        "name-reused": "echo a > f; handoff put x f; rm f; echo other > f",
         "renamed": "echo a > f; handoff put x f; mv f g",
         "linked": "echo a > f; handoff put x f; ln f g; chmod 600 f",
         "second-put": "echo a > f; echo b > g; handoff put x f; ! handoff put x g; echo c >> g",
