@@ -93,7 +93,10 @@ class Workload:
             header = logged_task.make_header(self.name, f"files/{name}", size, lineage=lineage)
             logged_task.write_object(str(directory / files[name]), header)
         hold = {"hold_on_failure": self.hold_seconds} if self.hold_seconds else {}
-        lines = [{"name": self.job_name, "priority": self.priority, "files": files, **hold}, *self.tasks]
+        lines = [
+            {"name": self.job_name, "priority": self.priority, "files": files, "external": {}, **hold},
+            *self.tasks,
+        ]
         path = directory / f"{self.name}.jsonl"
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
         return path
