@@ -81,7 +81,8 @@ def test_optional_input_that_appears_or_disappears_is_a_change(cluster, results,
     command = "find -L in -type f -exec cat {} + > out/x"
     task = make_task("call", command, optional_inputs=["external/sites"])
     check = {"name": "check", "command": "true", "optional_inputs": ["external/sites"]}
-    for text in (None, "one", "three", None):
+    # In the last round, the check has already succeeded without the input.
+    for text, task_count in [(None, 2), ("one", 2), ("three", 2), (None, 1)]:
         if text is not None:
             file.parent.mkdir(exist_ok=True, parents=True)
             file.write_text(text)
@@ -89,7 +90,7 @@ def test_optional_input_that_appears_or_disappears_is_a_change(cluster, results,
             file.unlink(missing_ok=True)
         if text is None and kind == "directory":
             shutil.rmtree(path, ignore_errors=True)
-        assert " 2 remain" in resume_tasks(cluster, results, {"sites": str(path)}, [task, check])
+        assert f" {task_count} remain" in resume_tasks(cluster, results, {"sites": str(path)}, [task, check])
         assert read_tree(results) == {"call/x": text or ""}
         assert " 0 remain" in resume_tasks(cluster, results, {"sites": str(path)}, [task, check])
 

@@ -234,7 +234,7 @@ class Cluster:
 
     def write_job(self, name, settings, *tasks):
         """Writes NAME.jsonl. Tasks find the cluster's directory in $SHARED."""
-        head = {"name": name, "env": {"SHARED": self.directory}, **settings}
+        head = {"name": name, "env": {"SHARED": self.directory}, "external": {}, **settings}
         self.write_file(name + ".jsonl", "".join(json.dumps(line) + "\n" for line in (head, *tasks)))
         return name + ".jsonl"
 
