@@ -57,7 +57,7 @@ class PartPipeline {
 
   bool reserve_buffer() {
     if (parts_.size() == kMaxConcurrentPartCount) return false;
-    if ((shared_bytes += part_bytes_) > kMaxSharedPartBytes) {
+    if (shared_bytes.fetch_add(part_bytes_) + part_bytes_ > kMaxSharedPartBytes) {
       shared_bytes -= part_bytes_;
       return false;
     }

@@ -11,9 +11,9 @@
 
 namespace handoff {
 
-inline const absl::Status& get_status(const absl::Status& status) { return status; }
+inline absl::Status get_status(const absl::Status& status) { return status; }
 template <typename Value>
-const absl::Status& get_status(const absl::StatusOr<Value>& result) {
+absl::Status get_status(const absl::StatusOr<Value>& result) {
   return result.status();
 }
 

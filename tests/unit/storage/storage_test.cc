@@ -89,7 +89,8 @@ TEST_P(StorageTest, NoticesAChangeDuringADownload) {
   ASSERT_OK(upload_bytes(url_ + "object", generate_bytes(kPartBytes + 1, 1)));
   size_t received_bytes = 0;
   const auto change_once = [&](std::string_view bytes) {
-    if ((received_bytes += bytes.size()) != kPartBytes) return absl::OkStatus();
+    received_bytes += bytes.size();
+    if (received_bytes != kPartBytes) return absl::OkStatus();
     const std::string contents = generate_bytes(kPartBytes + 2, 2);
     return is_s3() ? upload_bytes(url_ + "object", contents) : write_file(directory_ / "storage/object", contents);
   };
