@@ -79,10 +79,11 @@ lint: all
 	$(RUFF) check .
 	$(RUFF) format --check .
 	$(LIST_FILES) | xargs grep --files-with-matches '^#!/usr/bin/env bash' | xargs shellcheck
-	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py') tests/integration/harness.py tests/integration/object_store.py \
-	  tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
+	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py') tests/integration/harness.py \
+	  tests/integration/object_store.py tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
 	$(LIST_FILES) 'examples/*.py' | xargs --max-args 1 $(PYTHON) -m mypy
-	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*')
+	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*') \
+	  bench/storage/measure_storage.py
 	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py bench/emulator/*.py
 	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet
 

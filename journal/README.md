@@ -62,6 +62,7 @@ describes the present.
 
 | Entry | Subject |
 |---|---|
+| [storage-client](storage-client.md) | A client for S3 and HTTP in a static program |
 | [transfer-design](transfer-design.md) | The data port and its relays |
 | [swarms](swarms.md) | A broadcast that no slow pair of machines limits |
 | [zones](zones.md) | Finding racks and sites with probes, and keeping exchanges within them |
@@ -75,6 +76,7 @@ describes the present.
 
 | Entry | Subject |
 |---|---|
+| [export-fencing](export-fencing.md) | Keeping a superseded worker from replacing a result, and finding 100,000 receipts |
 | [axis-matching](axis-matching.md) | Matching tasks through sample sheets |
 | [declared-values](declared-values.md) | Refusing summary rows and absent values, in place of guessing |
 | [explicit-bindings](explicit-bindings.md) | Rules in place of guesses for bindings, join keys and sections of sheets |

@@ -1,0 +1,62 @@
+# Fencing exports, and finding their receipts
+
+## Problem
+
+Workers write results themselves. One that was paused or cut off may continue after another worker, or another job, has
+written a newer result to the same key. Nothing but the storage is common to them.
+
+## Fencing
+
+The race has three exports of one key, with random delays. The highest writes the bytes that the key had at first.
+
+| Option | Wrong bytes at the end |
+|---|---|
+| `If-Match` with the ETag, and the sequence in the metadata (prototype of 0.5.0) | MinIO: 276 of 1,000. Equal bytes have an equal ETag, so the stale condition holds again |
+| Every write is a multipart upload, which the successor aborts (prototype of 0.5.0) | MinIO: 0 of 1,000. SeaweedFS: 2 of 1,000 |
+| The same, and the successor waits for 250 ms (prototype of 0.5.0) | SeaweedFS: 0 of 3,000 |
+| The implementation, without the wait | MinIO: 0 of 1,000. SeaweedFS: 1 of 1,000, and in 6 more the highest export reported an outage |
+| The implementation, with 250 ms | MinIO and SeaweedFS: 0 of 1,000 each |
+| The implementation for `file://`, which never waits | 0 of 2,000 |
+
+Both servers acknowledge the abort of an upload that they are completing, so the wait stays. It is one lease.
+`HANDOFF_RACE_TRIALS=1000 HANDOFF_RACE_LEASE_MS=0 build/storage_test --gtest_filter='*Racing*'` repeats the race.
+
+Random delays rarely hit a window of one request. So another test pauses an export before each of its requests or
+renames in turn, and runs the successor meanwhile. Without the abort, 6 of the 8 fencing tests on MinIO and `file://` fail.
+
+Publishing a result is not the only step that can do damage:
+
+| Step of a paused export | Damage | Rule |
+|---|---|---|
+| Moving an occupant aside in S3 | Deletes the successor's result | It is only copied. The completion replaces it |
+| That copy | Overwrote the backup of the user's edit with the successor's result. The pausing test found this | The copy is a multipart upload whose completion has `If-None-Match` |
+| Moving an occupant aside in a file system | Moves the successor's result | It is renamed into the export's staging directory first, which the successor has removed |
+| Deleting the surplus keys of a directory | Deletes keys of the successor | No abort covers this. Each batch follows a check of the fence within half a lease |
+| Reading the version for the receipt | Pairs the successor's version with its own checksum | In S3 the object has a random token. In a file system, the export must remove its staging directory itself afterwards |
+
+Renaming the staging directory would be simpler than emptying it, but an NFS client reaches it through its handle under
+any name. NFS itself was not tested.
+
+Journaling the upload ids in the scheduler would save the intent and two listings within one job. It was not built: the next job, perhaps on
+another cluster, needs the intents anyway.
+
+## Receipts
+
+A resume needs the receipt of every task. `storage_bench export-many` wrote 100,000 results as 32 workers, and
+`storage_bench resume` read them three times. The data was on tmpfs, and the load average of the 32 cores was 35 to 100.
+
+| Step | MinIO, s | `file://`, s |
+|---|---|---|
+| Receipts: list all records in 16 ranges, and take their contents from bundles | 8.5 to 14.4 | 1.5 to 1.8 |
+| **Receipts: list only the markers of those that no bundle has** | 1.5 to 1.8 | 0.5 to 0.6 |
+| Versions of the results | 8.3 to 8.9 | 0.1 to 0.2 |
+
+One GET per receipt was not tried. The first design also had to delete 100,000 records afterwards, and rewrote each bundle as it grew. The
+markers cost one more PUT per result. With them a bundle is the only way to its receipts, so it is immutable: a delayed
+rewrite could drop some.
+
+The guess that concurrent listings would be faster on MinIO was wrong. One listing of the results took 6.9 s, and 4 to
+32 concurrent ones 6.2 to 7.5 s, in one series. MinIO serializes the listings of a drive that it does not know to be an SSD.
+`rclone size --fast-list` needed 7.9 to 9.0 s beside our 8.3 to 8.5. So on that server a resume of 100,000 results misses its goal of 5 s. The
+concurrent listings stay for servers with a long round trip, where 100 pages in a row would take seconds. They are split by prefix and not by
+ranges of keys, so they depend on no order.
