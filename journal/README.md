@@ -47,6 +47,8 @@ describes the present.
 |---|---|
 | [supervisor](supervisor.md) | Stopping tasks when a lease lapses or the worker dies |
 | [background-processes](background-processes.md) | Processes that outlive their command |
+| [one-reaper](one-reaper.md) | One rule for those processes, with and without a wrapper |
+| [kept-logs-are-files](kept-logs-are-files.md) | Failing a task that reopens a log, in place of pipes and a second attempt |
 | [temporary-directory](temporary-directory.md) | A `TMPDIR` that containers have and that sockets fit in |
 | [task-inputs](task-inputs.md) | Copies, overlays and links for inputs |
 | [task-overhead](task-overhead.md) | The worker's cost per task |

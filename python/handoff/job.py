@@ -151,7 +151,7 @@ class Job:
         retries: int | None = None,
         retry_delay: float | str | None = None,
         timeout: float | str | None = None,
-        background: Literal["wait", "kill"] | None = None,
+        background: Literal["wait", "unchecked", "kill"] | None = None,
         background_timeout: float | str | None = None,
         env: Mapping[str, str] | None = None,
         rerun: Literal["consistent", "equivalent", "never"] | None = None,

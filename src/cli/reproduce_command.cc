@@ -16,6 +16,7 @@
 #include "client/scheduler_client.h"
 #include "job/local_files.h"
 #include "protocol/task_spec.h"
+#include "runtime/reaper/protocol.h"
 
 namespace handoff {
 namespace {
@@ -30,6 +31,20 @@ constexpr std::string_view kPutScript = R"script(#!/bin/sh
 target=${0%/*}/../work/out/$2
 if [ "$3" = - ]; then cat > "$target"; elif ! [ "$3" -ef "$target" ]; then cp -RHT -- "$3" "$target"; fi
 )script";
+
+// Inserts env(1) after the wrapper, to restore the task's variables as the reaper does on a worker.
+pb::TaskSpec restore_variables_in_wrapper(pb::TaskSpec spec, const pb::AttemptId& id) {
+  if (spec.wrapper_length() == 0) return spec;
+  std::vector<std::string> words = {"env", "--"};
+  for (const std::string& assignment : spec.environment()) {
+    if (reaper::is_restored_variable(assignment.substr(0, assignment.find('=')))) words.push_back(assignment);
+  }
+  for (const auto& [name, value] : list_task_variables(spec, id)) words.push_back(fmt::format("{}={}", name, value));
+  words.insert(words.begin(), spec.arguments().begin(), spec.arguments().begin() + spec.wrapper_length());
+  words.insert(words.end(), spec.arguments().begin() + spec.wrapper_length(), spec.arguments().end());
+  spec.mutable_arguments()->Assign(words.begin(), words.end());
+  return spec;
+}
 
 std::string format_run_script(const pb::TaskSpec& spec, const pb::AttemptId& id) {
   std::set<std::string> output_directories;
@@ -61,7 +76,7 @@ std::string format_run_script(const pb::TaskSpec& spec, const pb::AttemptId& id)
   script +=
       "export HANDOFF_INPUTS=\"$PWD/.handoff/inputs.tsv\" HANDOFF_OUTPUTS=\"$PWD/.handoff/outputs.tsv\"\n"
       "export HANDOFF_WORKER=reproduce TMPDIR=\"${TMPDIR:-/tmp}\" PATH=\"${PWD%/*}/bin:$PATH\"\n";
-  script += fmt::format("[ $# -gt 0 ] || set -- {}\n", format_command(spec));
+  script += fmt::format("[ $# -gt 0 ] || set -- {}\n", format_command(restore_variables_in_wrapper(spec, id)));
   return script + fmt::format("exec env -- \\\n{}  \"$@\"\n", assignments);
 }
 

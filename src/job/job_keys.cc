@@ -129,7 +129,9 @@ void parse_wrapper(const Value& value, std::string_view key, TaskKeys* keys) {
   }
   keys->command.settings.has_wrapper = !arguments.empty();
   const auto word_count = std::ranges::count(arguments, '\0');
-  keys->command.settings.wrapper_length = word_count <= UINT16_MAX ? word_count : 0;
+  if (word_count > UINT16_MAX)
+    reject_key({key}, "\"wrapper\" has {} arguments, and the limit is {}", word_count, UINT16_MAX);
+  keys->command.settings.wrapper_length = word_count;
   keys->command.arguments.insert(0, arguments);
 }
 
@@ -200,9 +202,11 @@ void parse_retry_delay(const Value& value, std::string_view key, TaskKeys* keys)
 
 void parse_background(const Value& value, std::string_view key, TaskKeys* keys) {
   const std::string_view text = parse_string(value, {key});
-  if (text != "wait" && text != "kill")
-    reject_key({key}, "\"background\" must be \"wait\" or \"kill\", not {}", quote_text(text));
-  keys->command.settings.background = text == "kill" ? BackgroundMode::kKill : BackgroundMode::kWait;
+  if (text != "wait" && text != "unchecked" && text != "kill")
+    reject_key({key}, R"("background" must be "wait", "unchecked" or "kill", not {})", quote_text(text));
+  keys->command.settings.background = text == "wait"   ? BackgroundMode::kWait
+                                      : text == "kill" ? BackgroundMode::kKill
+                                                       : BackgroundMode::kUnchecked;
 }
 
 void parse_background_timeout(const Value& value, std::string_view key, TaskKeys* keys) {

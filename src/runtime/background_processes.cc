@@ -88,7 +88,8 @@ std::optional<TaskError> make_verdict_error(const pb::TaskSpec& spec, const reap
   return TaskError{.message = fmt::format(
                        "an output may be incomplete: the command exited with code 0 without waiting for {}, and "
                        "process {} {}. If that is harmless, as for `>(grep ...)` without a match, append `|| true` to "
-                       "its command. After `kill $!`, add `wait $! || true`",
+                       "its command. After `kill $!`, add `wait $! || true`. background = \"unchecked\" ignores all "
+                       "such exit codes",
                        names, verdict.process, describe_wait_status(verdict.wait_status))};
 }
 

@@ -9,7 +9,6 @@
 #include <array>
 #include <csignal>
 #include <filesystem>
-#include <set>
 
 #include "base/file.h"
 #include "runtime/background_processes.h"
@@ -56,9 +55,6 @@ bool is_wrapper_a_preamble(const pb::TaskSpec& spec) {
 
 std::string format_request(const Sandbox& sandbox, const std::map<std::string, std::string>& variables,
                            std::span<const char* const> arguments) {
-  // These describe the container's own programs, directories and devices, or the reaper computes them.
-  static const std::set<std::string_view> kWrapperVariables = {
-      "CUDA_VISIBLE_DEVICES", "JAVA_TOOL_OPTIONS", "LD_LIBRARY_PATH", "PATH", "PWD", "TMPDIR"};
   const std::filesystem::path temporary_directory = get_real_temporary_directory(sandbox);
   std::vector<std::string> strings(reaper::kRequestStringCount);
   strings[reaper::kDefaultTemporaryDirectory] = choose_temporary_directory(sandbox);
@@ -69,7 +65,7 @@ std::string format_request(const Sandbox& sandbox, const std::map<std::string, s
   strings[reaper::kOtherJavaOptions] =
       variables.at("JAVA_TOOL_OPTIONS").substr(strings[reaper::kJavaDirectoryOption].size());
   for (const auto& [name, value] : variables) {
-    if (!kWrapperVariables.contains(name)) strings.push_back(name + "=" + value);
+    if (reaper::is_restored_variable(name)) strings.push_back(name + "=" + value);
   }
   const reaper::RequestHeader header{get_background_policy(sandbox.get_spec()),
                                      static_cast<uint32_t>(strings.size() - reaper::kRequestStringCount),

@@ -42,7 +42,7 @@ def check_failures(start_cluster, results, /, commands, expected_cause, **keys):
     for task in names:
         attempt_exit = get_exit(cluster, task)
         assert attempt_exit["exit_code"] == 0, task
-        for expected_text in ("may be incomplete", expected_cause, "|| true"):
+        for expected_text in ("may be incomplete", expected_cause, "|| true", 'background = "unchecked"'):
             assert expected_text in attempt_exit["message"], task
 
 
@@ -131,6 +131,21 @@ def test_remedies_of_the_error_message_work(start_cluster, results):
         "producer": f"exec 3>> out/x; head -n 1 <({PRODUCER} || true)",
     }
     check_successes(start_cluster, results, {name: f"echo a > out/x; {text}" for name, text in commands.items()})
+
+
+def test_unchecked_waits_and_ignores_exit_codes(start_cluster, results):
+    commands = {
+        "filter": "exec 2> >(grep ERROR >&2); echo a > out/x",
+        "writer-after-failure": f"exec 3> >(cat; exit 3); ({AFTER_EXIT}; echo a > out/x; kill -SEGV $BASHPID) 3>&- &",
+    }
+    check_successes(start_cluster, results, commands, background="unchecked")
+
+
+def test_resume_recomputes_an_unchecked_result_with_the_check(cluster, results):
+    commands = {"t": "exec 3> >(cat > out/x; exit 3)"}
+    cluster.run("run", cluster.write_job(make_tasks(commands, background="unchecked")), "--results", results)
+    process = cluster.run("run", cluster.write_job(make_tasks(commands)), "--results", results, "--resume", exit_code=1)
+    assert "exited with code 3" in process.stderr
 
 
 def test_sigpipe_fails_no_task_whose_outputs_are_untouched(start_cluster, results):

@@ -276,7 +276,7 @@ def test_resume_recomputes_a_result_whose_writer_was_killed(cluster, tmp_path, r
 
 @pytest.mark.parametrize(
     ("keys", "expected_text"),
-    [({"background": "no"}, 'must be "wait" or "kill"'), ({"background_timeout": 0}, "must be positive")],
+    [({"background": "no"}, 'must be "wait", "unchecked" or "kill"'), ({"background_timeout": 0}, "must be positive")],
 )
 def test_invalid_background_key_is_refused(stopped_cluster, keys, expected_text):
     job = stopped_cluster.write_job(make_tasks({"t": "true"}, **keys))

@@ -183,6 +183,14 @@ def test_error_names_the_task_and_the_argument(argument: str, value: object) -> 
         Client(program=BINARY).validate_job(job)
 
 
+def test_accepts_each_background_mode() -> None:
+    job = Job("modes")
+    job.add_task("wait", "true", background="wait")
+    job.add_task("unchecked", "true", background="unchecked")
+    job.add_task("kill", "true", background="kill")
+    Client(program=BINARY).validate_job(job)
+
+
 def test_warns_of_memory_without_unit() -> None:
     job = Job("warning")
     job.add_task("merge", "true", memory=8000)

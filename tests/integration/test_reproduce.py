@@ -156,3 +156,14 @@ def test_inputs_have_the_modes_times_and_links_of_a_sandbox(cluster, tmp_path, d
     output = cluster.get_json("reproduce", job, "call", "--directory", directory, "--compare", 1)
     process = run_script(directory)
     assert (process.returncode, process.stdout, output["inputs"]) == (7, expected_stdout, "identical")
+
+
+def test_script_restores_the_variables_that_a_wrapper_overrides(tmp_path, directory):
+    (tmp_path / "job.toml").write_text("""
+        [tasks.t]
+        env.REF = "hg 38"
+        wrapper = "env -i REF=hg19"
+        command = 'echo "$REF" $HANDOFF_CPUS'
+    """)
+    run_handoff("reproduce", tmp_path / "job.toml", "t", "--directory", directory)
+    assert run_script(directory).stdout == "hg 38 1\n"

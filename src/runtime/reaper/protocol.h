@@ -29,6 +29,14 @@ enum RequestString : uint8_t {
   kRequestStringCount,
 };
 
+// Whether the task's value of a variable replaces the wrapper's. The others describe a container's own programs,
+// directories and devices.
+inline bool is_restored_variable(std::string_view name) {
+  constexpr auto kWrapperVariables = std::to_array<std::string_view>(
+      {"CUDA_VISIBLE_DEVICES", "JAVA_TOOL_OPTIONS", "LD_LIBRARY_PATH", "PATH", "PWD", "TMPDIR"});
+  return std::ranges::count(kWrapperVariables, name) == 0;
+}
+
 // Identifies what a process sees at absolute paths.
 struct MountView {
   bool operator==(const MountView&) const = default;
