@@ -57,6 +57,13 @@ absl::StatusOr<FileDescriptor> reserve_port(Address* address) {
   return reservation;
 }
 
+// Returns the value of --protect that the cluster can meet. Workers of other machines may join one that has a public
+// address, so it never goes without second copies.
+const char* choose_protection_mode(uint32_t worker_count, const Access& access) {
+  if (worker_count == 0) return "machine";
+  return worker_count == 1 && is_loopback_host(access.schedulers.front().host) ? "none" : "worker";
+}
+
 class Launcher {
  public:
   Launcher(const LocalClusterOptions& options, const Access& access) : options_(options), client_(access) {}
@@ -69,8 +76,10 @@ class Launcher {
     prctl(PR_SET_CHILD_SUBREAPER, 1);
     for (size_t index = 0; index < access.schedulers.size(); ++index) {
       std::vector<std::string> arguments = options_.scheduler_arguments;
+      // A later --protect among the user's options overrides this one.
       arguments.insert(arguments.begin(),
-                       {"scheduler", "--state-directory", options_.directory / get_scheduler_name(index)});
+                       {"scheduler", "--state-directory", options_.directory / get_scheduler_name(index), "--protect",
+                        choose_protection_mode(options_.worker_count, access)});
       if (access.is_group()) arguments.insert(arguments.end(), {"--listen", format_address(access.schedulers[index])});
       HANDOFF_ASSIGN_OR_RETURN(const pid_t id, spawn_child(get_scheduler_name(index), arguments));
       scheduler_ids_.insert(id);

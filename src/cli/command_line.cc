@@ -476,12 +476,13 @@ class CommandLine {
     add_size(command, "--snapshot-interval", options.snapshot_interval_bytes, "Journal bytes between snapshots");
     add_text(command, "--confirm-journal", "CODE", options.confirmation_code,
              "Continue a journal that a worker has marked as outdated; the error prints CODE");
+    add_choice(
+        command, "--protect", options.protection_mode,
+        {{"machine", ProtectionMode::kMachine}, {"worker", ProtectionMode::kWorker}, {"none", ProtectionMode::kNone}},
+        "What the two copies of a rerun=never output must not share (default: machine, or the zone where workers state "
+        "two)")
+        ->take_last();
     command->add_flag("--fixed-workers", options.has_fixed_workers)->group("");  // For `run --local`.
-    // For `cluster start`. The ids are signed, because normalize_decimal accepts no higher values.
-    const auto set_omitted_ids = [&options](const std::vector<int64_t>& ids) {
-      options.omitted_location_ids.assign(ids.begin(), ids.end());
-    };
-    command->add_option_function<std::vector<int64_t>>("--omitted-location", set_omitted_ids)->group("");
 
     command->option_defaults()->group(kComparisonGroup);
     add_choice(command, "--replication", options.replication,

@@ -19,7 +19,6 @@
 #include "client/manifest.h"
 #include "group/etcd_program.h"
 #include "runtime/machine_limits.h"
-#include "runtime/worker_main.h"
 
 namespace handoff {
 namespace {
@@ -118,11 +117,6 @@ absl::StatusOr<Access> start_local_cluster(LocalClusterOptions options, std::opt
   HANDOFF_RETURN_IF_ERROR(make_private_directory(
       options.directory, {"access", "scheduler", "scheduler.log", kStopSocketFileName, "worker-[0-9]*"}));
   HANDOFF_RETURN_IF_ERROR(check_omitted_workers(options));
-  for (const auto& [index, name] : list_omitted_workers(options)) {
-    std::error_code error;  // The path is then empty, and matches no worker.
-    const uint64_t location_id = compute_location_id(name, fs::weakly_canonical(options.directory / name, error));
-    options.scheduler_arguments.push_back(fmt::format("--omitted-location={}", static_cast<int64_t>(location_id)));
-  }
   // Once the access file names three schedulers, the directory cannot start with one.
   if (access->is_group()) {
     const fs::path log_path = options.directory / "etcd-version.log";

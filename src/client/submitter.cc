@@ -189,7 +189,12 @@ absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGra
   pb::ClientRequest request;
   request.mutable_submit()->set_token(token);
   request.mutable_submit()->set_graph_bytes(graph_bytes.size());
-  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request, {}, graph_bytes));
+  HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call_until_answered(request, {}, graph_bytes));
+  if (!reply.submit_wait().empty()) fmt::print(stderr, "{}\n", reply.submit_wait());
+  while (!reply.submit_wait().empty()) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request, {}, graph_bytes));
+  }
   if (reply.removed_job() == 0) return reply.job_status();
   return absl::FailedPreconditionError(
       fmt::format("the job was submitted as job {} and has ended while the scheduler was unreachable, so long ago that "

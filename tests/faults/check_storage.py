@@ -182,14 +182,6 @@ def list_usable_peers(history: History, worker: str, start: float, end: float) -
     return [peer for peer in history.scans if peer != worker and history.is_healthy(peer, start, end)]
 
 
-def may_be_irreplaceable(history: History, job: Job, name: str) -> bool:
-    """On tight disks a job may mirror, and then deletes the irreplaceable ancestors of its outputs."""
-    sources = (source for source in list(job.consumers) if not job.can_recompute(source))
-    return not job.can_recompute(name) or (
-        history.has_tight_disks and any(get_producer(name) in list_descendants(job, source) for source in sources)
-    )
-
-
 def has_unmovable_copy(history: History, worker: str, start: float, end: float) -> bool:
     """Returns whether `worker` had an irreplaceable object at `end` that two peers could not hold since `start`."""
     peers = set(list_usable_peers(history, worker, start, end))
@@ -199,7 +191,7 @@ def has_unmovable_copy(history: History, worker: str, start: float, end: float) 
             if any(item.worker == worker and item.last_absent < end <= item.last_seen for item in replicas):
                 durable = (item for item in replicas if max(item.start, item.last_unsynced) < start)
                 holders = peers & {item.worker for item in durable if item.last_seen >= end}
-                if len(free_peers | holders) < 2 and may_be_irreplaceable(history, job, name):
+                if len(free_peers | holders) < 2 and not job.can_recompute(name):
                     return True
     return False
 

@@ -330,7 +330,7 @@ def test_drain_beside_two_healthy_peers_keeps_files_only_if_they_may_be_unusable
         ("c", 105, False, False),
         ("c", 105, True, False),
         ("a", 105, False, False),
-        ("a", 105, True, True),  # The job may mirror.
+        ("a", 105, True, False),
     ],
 )
 def test_drain_with_one_peer_keeps_files_only_for_an_irreplaceable_object(

@@ -29,7 +29,7 @@ def make_job(directory, scratch_megabytes=55):
 
 
 def wait_for_shortage_note(cluster):
-    reason = "to keep the outputs with rerun=never that a rollback may read"
+    reason = "to keep its outputs with rerun=never"
     wait_until(lambda: any(reason in note for note in cluster.get_status(1)["notes"]), "status gives the reason")
 
 

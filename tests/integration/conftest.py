@@ -29,6 +29,8 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
             cluster = Cluster(tmp_path / f"cluster-{len(clusters)}")
             clusters.append(cluster)
             teardown.callback(cluster.close)
+            if worker_count == 1:
+                cluster.default_scheduler_arguments = ["--protect=none"]  # As `cluster start` does.
             cluster.start_scheduler(*scheduler_arguments)
             for _ in range(worker_count):
                 cluster.start_worker(*worker_arguments, cpus=cpus, wait=False)

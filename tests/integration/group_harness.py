@@ -31,7 +31,12 @@ class Group:
     def start_members(self, *indexes: int) -> None:
         for index in indexes or MEMBERS:
             options: list[Argument] = ["--state-directory", self.directories[index], "--listen", self.addresses[index]]
-            options += ["--access", self.access_files[index], *self.arguments]
+            options += [
+                "--access",
+                self.access_files[index],
+                *self.cluster.default_scheduler_arguments,
+                *self.arguments,
+            ]
             self.spawn_member(index, "scheduler", *options)
 
     def spawn_member(self, index: int, *arguments: Argument) -> None:

@@ -156,6 +156,8 @@ class Cluster:
         self.scheduler: subprocess.Popen[bytes] | None = None
         self.workers: dict[str, Worker] = {}
         self.launchers: dict[str, list[Argument]] = {}  # By log name: a command that executes its further arguments.
+        # The workers share a machine. The arguments of a start override these.
+        self.default_scheduler_arguments: list[Argument] = ["--protect=worker"]
         self._processes: list[subprocess.Popen[bytes]] = []
         self._scheduler_arguments: tuple[Argument, ...] = ()
         self._job_file_count = 0
@@ -194,7 +196,12 @@ class Cluster:
         """Without arguments, it repeats those of the previous start."""
         self._scheduler_arguments = arguments or self._scheduler_arguments
         self.scheduler = self.spawn(
-            "scheduler", "scheduler", "--state-directory", self.state_directory, *self._scheduler_arguments
+            "scheduler",
+            "scheduler",
+            "--state-directory",
+            self.state_directory,
+            *self.default_scheduler_arguments,
+            *self._scheduler_arguments,
         )
         return self.scheduler
 

@@ -175,7 +175,7 @@ def test_oversized_task_fails_beside_an_uncollected_result(start_cluster, result
 
 
 def test_optional_copy_of_an_input_does_not_take_the_space_of_a_hint(start_cluster):
-    cluster = start_cluster(worker_count=0)
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--protect=none"])
     cluster.start_worker("--disk-limit", "10MB", cpus=1)
     # The wrapper rules out an overlay, so the worker prefers to copy the irreplaceable input.
     job_id = cluster.submit("""

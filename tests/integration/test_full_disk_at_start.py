@@ -37,25 +37,13 @@ def start_job(start_full_cluster):
     return start
 
 
-def list_copy_messages(cluster, job_id):
-    return [event["message"] for event in cluster.get_json("events", job_id) if event["kind"] == "single_copy"]
-
-
 @pytest.mark.parametrize("worker_arguments", [[], ["--disk-limit", "80MB"]], ids=["default", "explicit"])
 def test_consumer_waits_for_the_space_of_a_second_copy(start_job, worker_arguments):
-    cluster, job_id, filler = start_job(worker_arguments, [])
-    # A worker whose Hello precedes its first measurement reports --disk-limit as its size, so the job stalls instead.
-    wait_until(lambda: list_copy_messages(cluster, job_id) or "disk space" in str(cluster.get_status(job_id)["notes"]))
+    cluster, job_id, filler = start_job(worker_arguments, ["--lease=1s", "--missing-input-timeout=20ms"])
+    wait_until(lambda: "disk space" in str(cluster.get_status(job_id)["notes"]))
     assert cluster.get_status(job_id)["task_counts"]["finished"] == 0
     filler.unlink()
     cluster.wait_for_task(job_id, "consume", "finished")
-    assert not [message for message in list_copy_messages(cluster, job_id) if "have one copy" in message]
-
-
-def test_wait_ends_if_the_file_system_stays_full(start_job):
-    cluster, job_id, _ = start_job([], ["--missing-input-timeout", "20ms"])
-    cluster.wait_for_task(job_id, "consume", "finished")
-    assert "have one copy" in list_copy_messages(cluster, job_id)[-1]
 
 
 def write_file_job(cluster):
@@ -64,18 +52,8 @@ def write_file_job(cluster):
     return cluster.write_job([{"files": {"data": "data"}}, read])
 
 
-def test_submit_waits_for_the_space_of_a_second_copy(start_full_cluster):
+def test_submit_does_not_wait_for_the_second_copy_of_an_input_file(start_full_cluster):
     cluster, filler = start_full_cluster([], [])
-    submit = cluster.spawn("submit", "submit", write_file_job(cluster))
-    wait_until(lambda: cluster.get_json("jobs"))
-    wait_until(lambda: submit.poll() is not None or list_copy_messages(cluster, 1))
-    assert submit.poll() is None
-    filler.unlink()
-    assert cluster.wait_for_command(submit) == 0
-    assert [len(entry["holders"]) for entry in cluster.get_json("objects", 1)] == [2]
-
-
-def test_submit_returns_if_the_file_system_stays_full(start_full_cluster):
-    cluster, _ = start_full_cluster([], ["--missing-input-timeout", "20ms"])
     cluster.run("submit", write_file_job(cluster))
-    assert "of free space on worker" in list_copy_messages(cluster, 1)[0]
+    filler.unlink()
+    wait_until(lambda: [len(entry["holders"]) for entry in cluster.get_json("objects", 1)] == [2])

@@ -48,6 +48,7 @@ def wait_for_refusal(cluster, name):
 def forked(stopped_cluster):
     """No process runs. Worker "holder" has the result of job 1. Workers "first" and "second" have joined a backup."""
     cluster = stopped_cluster
+    cluster.default_scheduler_arguments = ["--protect=none"]
     cluster.start_scheduler()
     cluster.kill_scheduler()
     backup = save_state(cluster, "backup")

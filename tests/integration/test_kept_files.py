@@ -2,9 +2,10 @@
 
 from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
 
-# The disks cannot hold two copies of acquire/x beside expand/x, so the job mirrors its outputs and deletes the former.
-MIRRORING_JOB = """
+# The disks cannot hold two copies of acquire/x beside expand/x, so the job spills the former to its store.
+SPILLING_JOB = """
 hold_on_failure = "1h"
+store = "file://DIRECTORY/store"
 [tasks.acquire]
 rerun = "never"
 disk = "21MiB"
@@ -30,16 +31,18 @@ command = "READY; test -e DIRECTORY/fixed; wc -c < in/reduce/x > out/x"
 """
 
 
-def test_resume_takes_over_the_tasks_of_a_job_that_mirrors(start_cluster, results, tmp_path):
-    cluster = start_cluster(worker_count=2, worker_arguments=("--disk-limit", "40MiB"))
+def test_resume_takes_over_the_tasks_of_a_job_that_has_spilled(start_cluster, results, tmp_path):
+    (tmp_path / "store").mkdir()
+    cluster = start_cluster(
+        worker_count=2, scheduler_arguments=["--lease=1s"], worker_arguments=("--disk-limit", "40MiB")
+    )
     gate = tmp_path / "gate"
-    text = MIRRORING_JOB.replace("DIRECTORY", str(tmp_path)).replace("READY", make_wait_command(gate))
+    text = SPILLING_JOB.replace("DIRECTORY", str(tmp_path)).replace("READY", make_wait_command(gate))
     command = ("run", cluster.write_job(text), "--results", results, "--resume")
     runner = cluster.spawn("run", *command)
-    workers = cluster.workers.values()
-    wait_until(lambda: all(worker.list_replicas(25 << 20) for worker in workers), "expand/x has two copies")
-    wait_until(lambda: [len(row["holders"]) for row in cluster.get_json("objects", 1)].count(2) == 2)
-    assert not any(worker.list_replicas(20 << 20) for worker in workers)
+    wait_until(lambda: cluster.get_json("jobs"))
+    cluster.wait_for_task(1, "report", "running")
+    assert cluster.get_status(1)["bytes_spilled"] >= 20 << 20
     gate.touch()
     assert runner.wait(TIMEOUT_SECONDS) == 1
 

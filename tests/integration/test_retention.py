@@ -76,7 +76,7 @@ def test_resume_adopts_an_output_whose_holders_are_restarting(start_cluster, res
     cluster.start_worker()
     job = cluster.write_job(make_job(cluster, hold=True))
     command = cluster.spawn("run", "run", job, "--results", results, "--resume")
-    wait_until(lambda: len(cluster.get_json("jobs")) == 2)
+    wait_until(lambda: "only a stopped worker" in cluster.read_log("run"))
     for worker in workers:
         cluster.start_worker(name=worker.name)
     assert cluster.wait_for_command(command) == 0
@@ -146,20 +146,19 @@ def test_restarting_worker_keeps_the_second_copy(cluster, results):
     cluster.start_worker(name=first.name)
 
 
-def test_output_is_not_read_with_one_copy_while_the_peer_restarts(cluster, results):
+def test_never_task_does_not_start_while_the_only_peer_restarts(cluster, results):
     _, second = cluster.workers.values()
     assert stop_workers([second]) == [0]
     job_id = cluster.submit(make_job(cluster))
     wait_until(lambda: any("expected to return" in note for note in cluster.get_status(job_id).get("notes", [])))
-    wait_until(lambda: any(count_copies(worker) for worker in cluster.workers.values()))
-    time.sleep(1)
-    assert cluster.get_tasks(job_id)["analyze"]["state"] == "waiting"
+    assert any("wait for a second worker" in note for note in cluster.get_status(job_id)["notes"])
+    assert cluster.get_status(job_id)["attempt_count"] == 0
     cluster.start_worker(name=second.name)
     collect_size(cluster, job_id, results)
 
 
 def test_idle_workers_with_needed_copies_stay_until_the_results_are_collected(start_cluster, results):
-    cluster = start_cluster(worker_count=0)
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--protect=none"])
     job_id = cluster.submit(make_job(cluster))
     worker = cluster.start_worker("--idle-timeout", "2s", *FAST_DRAIN)
     cluster.wait_for_task(job_id, "analyze", "finished")
@@ -253,7 +252,7 @@ def test_access_file_that_root_rewrites_keeps_its_owner(tmp_path):
     assert (path.stat().st_uid, path.stat().st_gid) == (65534, 65534)
 
 
-def test_drain_replaces_the_damaged_copy_of_the_only_peer(start_cluster, results):
+def test_drain_keeps_its_copy_until_a_second_peer_joins(start_cluster, results):
     cluster = start_cluster(scheduler_arguments=("--missing-input-timeout", "1s"))
     first, second = cluster.workers.values()
     job_id = cluster.submit(make_job(cluster) + "resources = { license = 1 }\n")
@@ -261,9 +260,12 @@ def test_drain_replaces_the_damaged_copy_of_the_only_peer(start_cluster, results
     [path] = second.list_replicas(SIZE_BYTES)
     path.chmod(0o600)
     path.write_bytes(bytes(SIZE_BYTES))
-    cluster.run("worker", "drain", first.name, "--wait")
+    cluster.run("worker", "drain", first.name)
+    cluster.wait_for_workers([first.name], "draining")
+    assert count_copies(first) == 1
     cluster.start_worker("--resource", "license=1")
     collect_size(cluster, job_id, results)
+    assert first.process.wait(TIMEOUT_SECONDS) == 0
 
 
 def test_copy_of_a_worker_directory_does_not_replace_the_original_after_a_scheduler_restart(start_cluster, results):

@@ -142,33 +142,6 @@ def test_rerun_takes_the_space_of_the_outputs_that_it_replaces(start_cluster):
     assert cluster.get_status(job_id)["rerun_count"] == 1
 
 
-def test_small_output_keeps_two_copies_after_the_disks_were_full(start_cluster):
-    cluster = start_cluster(scheduler_arguments=SHORT_LEASE, worker_arguments=("--disk-limit", "40MB"))
-    gate = cluster.directory / "gate"
-    acquire = make_task("acquire", 12, prefix="touch out/flag", outputs=["o", "flag"], rerun="never")
-    large = {"outputs": ["o"], "disk": "30MB", "command": "touch out/o"}
-    job_id = cluster.submit(
-        [
-            acquire,
-            {"name": "large1", "inputs": ["acquire/flag"], **large},
-            make_task("token", 1, ["large1/o"], rerun="never"),
-            make_task("slow", 0, ["token/o"], make_wait_command(gate)),
-            {"name": "large2", "inputs": ["slow/o"], **large},
-            make_task("report", 0, ["acquire/o", "token/o", "large2/o"]),
-        ]
-    )
-    cluster.wait_for_task(job_id, "slow", "running")
-    assert "disks_full" in {event["kind"] for event in cluster.get_json("events", job_id)}
-
-    def count_holders(name):
-        return len(next(row for row in cluster.get_json("objects", job_id) if row["name"] == name)["holders"])
-
-    assert count_holders("token/o") == 2
-    wait_until(lambda: count_holders("acquire/o") == 2, "the evicted copy is restored")
-    gate.touch()
-    cluster.run("wait", job_id)
-
-
 def test_eviction_takes_a_cache_copy_before_a_held_output(start_cluster, results):
     cluster = start_cluster(0, scheduler_arguments=("--replication", "none"))
     for name, disk_limit in [("a", "55MB"), ("b", "100MB"), ("c", "100MB")]:

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
+from harness import TIMEOUT_SECONDS, make_wait_command, wait_until
 
 SHORT_LEASE = ("--lease", "3s")
 SMALL_DISK = ("--disk-limit", "32MiB")
@@ -16,9 +16,9 @@ def make_task(name, size_kib=0, inputs=(), prefix="true", **keys):
     return {"name": name, "inputs": list(inputs), "outputs": ["o", "flag"], "disk": hint, "command": command, **keys}
 
 
-def make_merge_tasks(step_count=10):
-    """The peak is 4.2 MiB, but the job stores 4 MiB per step for reruns until it mirrors its outputs."""
-    tasks = []
+def make_merge_tasks(cluster, step_count=10):
+    """The peak is 4.2 MiB, but the job stores 4 MiB per step for reruns until it spills them."""
+    tasks = [{"store": cluster.directory.as_uri()}]
     for index in range(step_count):
         previous_inputs = [f"merge{index - 1}/o"] if index else []
         tasks += [make_task(f"fetch{index}", 4096, previous_inputs, rerun="never")]
@@ -31,7 +31,7 @@ def list_event_kinds(cluster, job_id):
 
 
 def test_paused_drain_does_not_copy_an_object_back_without_end(start_cluster):
-    cluster = start_cluster(0, scheduler_arguments=SHORT_LEASE)
+    cluster = start_cluster(0, scheduler_arguments=(*SHORT_LEASE, "--protect=none"))
     for name in ("staying", "leaving"):
         cluster.start_worker("--disk-limit", "16MiB", "--resource", f"{name}=1", name=name, cpus=1)
     gate = cluster.directory / "gate"
@@ -54,8 +54,8 @@ def test_paused_drain_does_not_copy_an_object_back_without_end(start_cluster):
 def test_job_and_drain_finish_after_the_kill_deadline(start_cluster):
     cluster = start_cluster(3, cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
     gate = cluster.directory / "gate"
-    tasks = make_merge_tasks(16)
-    merge = next(task for task in tasks if task["name"] == "merge8")
+    tasks = make_merge_tasks(cluster, 16)
+    merge = next(task for task in tasks if task.get("name") == "merge8")
     merge["command"] = f"{make_wait_command(gate)}; {merge['command']}"
     job_id = cluster.submit(tasks)
     cluster.wait_for_task(job_id, "merge8", "running")
@@ -106,24 +106,24 @@ def test_drain_moves_an_output_although_the_next_task_fits_no_remaining_worker(s
     assert cluster.get_status(job_id)["rerun_count"] == 0
 
 
-def test_job_mirrors_while_a_worker_is_absent(start_cluster):
+def test_job_spills_while_a_worker_is_absent(start_cluster):
     arguments = (*SHORT_LEASE, "--missing-input-timeout", "1h")
     cluster = start_cluster(3, cpus=1, scheduler_arguments=arguments, worker_arguments=SMALL_DISK)
     process = cluster.workers["worker-2"].process
     process.terminate()
     assert process.wait(TIMEOUT_SECONDS) == 0
-    job_id = cluster.submit(make_merge_tasks())
+    job_id = cluster.submit(make_merge_tasks(cluster))
     cluster.run("wait", job_id)
-    assert "disks_full" not in list_event_kinds(cluster, job_id)
+    assert cluster.get_status(job_id)["bytes_spilled"] > 0
 
 
-def test_job_mirrors_beside_an_uncollected_result(start_cluster, results):
+def test_job_spills_beside_an_uncollected_result(start_cluster, results):
     cluster = start_cluster(cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
     other_id = cluster.submit([make_task("report", 700, results=["o"])])
     cluster.wait_for_task(other_id, "report", "finished")
-    job_id = cluster.submit(make_merge_tasks())
+    job_id = cluster.submit(make_merge_tasks(cluster))
     cluster.run("wait", job_id)
-    assert "disks_full" not in list_event_kinds(cluster, job_id)
+    assert cluster.get_status(job_id)["bytes_spilled"] > 0
     cluster.run("collect", other_id, "--results", results)
 
 
@@ -153,13 +153,3 @@ def test_task_starts_with_less_than_its_hint_beside_a_tiny_result(start_cluster)
     tasks = [make_task("first", 7168, results=["flag"]), make_task("prepare", 7168, ["first/flag"], disk="26MiB")]
     job_id = cluster.submit([*tasks, make_task("merge", 0, ["first/o", "prepare/o"])])
     cluster.wait_for_task(job_id, "merge", "finished")
-
-
-def test_result_that_no_task_reads_does_not_wait_for_an_absent_worker(start_cluster, results):
-    cluster = start_cluster(scheduler_arguments=("--missing-input-timeout", "1h"))
-    process = cluster.workers["worker-1"].process
-    process.terminate()
-    assert process.wait(TIMEOUT_SECONDS) == 0
-    job = cluster.write_job([make_task("register", 0, rerun="never", results=["o"])])
-    cluster.run("run", job, "--results", results)
-    assert read_tree(results) == {"register/o": ""}

@@ -14,27 +14,18 @@ def make_task(name, size_mib, *inputs, **keys):
     return {"name": name, "inputs": list(inputs), "outputs": ["x"], "disk": hint, "command": command, **keys}
 
 
-# `expand` fits only once mirroring has released the output of `acquire`.
-MIRRORING_TASKS = [
+# `expand` fits only once the output of `acquire` is in a store.
+SPILLING_TASKS = [
     make_task("acquire", 20, rerun="never"),
     make_task("reduce", 1, "acquire/x"),
     make_task("expand", 25, "reduce/x"),
 ]
 
 
-def start_mirrored_job(start_cluster):
-    """Returns the cluster and the job, whose last task waits for a worker with 2 CPUs and needs `reduce/x`."""
+def test_signaled_worker_keeps_its_protecting_copy(start_cluster):
     cluster = start_cluster(2, cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
-    last_tasks = [make_task("summarize", 0, "expand/x"), make_task("report", 0, "summarize/x", "reduce/x", cpus=2)]
-    job_id = cluster.submit(MIRRORING_TASKS + last_tasks)
-    cluster.wait_for_task(job_id, "summarize", "finished")
-    for worker in cluster.workers.values():
-        wait_until(lambda worker=worker: worker.list_replicas(MIB) and not worker.list_replicas(20 * MIB))
-    return cluster, job_id
-
-
-def test_signaled_worker_keeps_its_mirror_copy(start_cluster):
-    cluster, job_id = start_mirrored_job(start_cluster)
+    job_id = cluster.submit([make_task("acquire", 1, rerun="never"), make_task("report", 0, "acquire/x", cpus=2)])
+    cluster.wait_for_task(job_id, "acquire", "finished")
     first, second = cluster.workers.values()
     first.process.terminate()
     assert first.process.wait(TIMEOUT_SECONDS) == 0
@@ -44,8 +35,10 @@ def test_signaled_worker_keeps_its_mirror_copy(start_cluster):
     cluster.run("wait", job_id)
 
 
-def test_drain_verifies_the_remaining_mirror_copy(start_cluster):
-    cluster, job_id = start_mirrored_job(start_cluster)
+def test_drain_verifies_the_remaining_copy_of_an_input_file(start_cluster):
+    cluster = start_cluster(2, cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
+    (cluster.directory / "data").write_bytes(bytes(MIB))
+    job_id = cluster.submit([{"files": {"data": "data"}}, make_task("report", 0, "files/data", cpus=2)])
     first, second = cluster.workers.values()
     (path,) = second.list_replicas(MIB)
     path.chmod(0o600)
@@ -60,7 +53,7 @@ def test_retry_delay_of_a_job_without_files_blocks_no_other_job(start_cluster):
     cluster = start_cluster(2, cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
     delayed_id = cluster.submit([{"name": "download", "retry_delay": "1h", "command": "false"}])
     wait_until(lambda: "attempt_failed" in {event["kind"] for event in cluster.get_json("events", delayed_id)})
-    cluster.run("wait", cluster.submit(MIRRORING_TASKS))
+    cluster.run("wait", cluster.submit([{"store": cluster.directory.as_uri()}, *SPILLING_TASKS]))
     cluster.run("cancel", delayed_id)
 
 

@@ -34,8 +34,30 @@ uint64_t count_stored_bytes(const JobHistory& job, const std::function<bool(Task
   return bytes;
 }
 
+// The job may retain anything that it cannot recompute.
 uint64_t count_saved_bytes(const JobHistory& job) {
-  return count_stored_bytes(job, [](TaskIndex) { return false; });
+  return count_stored_bytes(job, [&](TaskIndex task) {
+    return job.get_rerun_mode(task) == RerunMode::kNever && job.journaled.tasks[task].committed_attempt != 0 &&
+           !job.graph.get_settings(task).is_skipped;
+  });
+}
+
+// Counts the outputs of rerun=never that a job with hold_on_failure keeps to its end, because a task that has failed or
+// lacked an input may read them after a takeover.
+uint64_t count_kept_bytes(const JobHistory& job) {
+  const DiskDemand demand(job.graph);
+  std::vector<bool> is_unsuccessful;
+  for (const TaskRow& row : job.journaled.tasks) is_unsuccessful.push_back(row.is_unsuccessful());
+  uint64_t bytes = 0;
+  for (ObjectIndex object = 0; job.graph.get_hold_on_failure_ms() > 0 && object < job.graph.get_object_count();
+       ++object) {
+    if (job.is_never_output(object) && job.journaled.tasks[job.graph.get_producer(object)].committed_attempt != 0 &&
+        (demand.may_rerun_consumer(object, is_unsuccessful) ||
+         std::ranges::any_of(job.graph.get_consumers(object),
+                             [&](TaskIndex task) -> bool { return is_unsuccessful[task]; })))
+      bytes += demand.get_object_bytes(object);
+  }
+  return bytes;
 }
 
 uint64_t count_output_bytes(const JobHistory& job, TaskIndex task) {
@@ -115,6 +137,14 @@ std::vector<bool> PromiseChecker::find_remaining_tasks(const JobHistory& job, st
       }
     }
   }
+  const DiskDemand demand(job.graph);
+  for (ObjectIndex object = 0; object < is_stored.size(); ++object) {
+    const TaskIndex producer = job.graph.get_producer(object);
+    const bool exists =
+        job.graph.get_settings(producer).is_upload || job.journaled.tasks[producer].committed_attempt != 0;
+    if (exists && demand.is_irreplaceable(object) && demand.may_rerun_consumer(object, is_remaining))
+      is_stored[object] = true;
+  }
   return is_remaining;
 }
 
@@ -175,9 +205,10 @@ void PromiseChecker::check_unadmitted_attempt(JobHistory& job, TaskIndex task, c
 void PromiseChecker::check_space_shortage(const JobHistory& job) const {
   const uint64_t demand_bytes = sum_over_live_jobs(count_redundant_demand_bytes);
   const uint64_t disk_limit_bytes = get_smallest_disk(world_.scenario);
-  SIMULATION_EXPECT(demand_bytes > disk_limit_bytes,
-                    "promise 3: job={} gives up its redundant copies, but demand_bytes={} fit disk_limit_bytes={}",
-                    job.journaled.id, demand_bytes, disk_limit_bytes);
+  SIMULATION_EXPECT(
+      demand_bytes > disk_limit_bytes,
+      "promise 3: job={} deletes the outputs that a rerun replaces, but demand_bytes={} fit disk_limit_bytes={}",
+      job.journaled.id, demand_bytes, disk_limit_bytes);
 }
 
 int64_t PromiseChecker::count_adoptable_bytes(const JobHistory& job) const {
@@ -216,20 +247,17 @@ void PromiseChecker::observe_refused_submit(uint32_t job_index, TimeUs request_t
                     disk_limit_bytes);
 }
 
-bool PromiseChecker::has_room_for_two_copies(const JobHistory& job) const {
-  return !job.scenario.may_exceed_disks || job.scenario.has_minimal_disks;
-}
-
 void PromiseChecker::observe_space_wait(JobId id) {
   JobHistory& job = get_job(id);
   const std::string fit = describe_fit(job);
-  SIMULATION_EXPECT(!has_room_for_two_copies(job) && fit.empty(), "admission: job={} waits for space without end. {}",
+  SIMULATION_EXPECT(job.scenario.may_exceed_disks && fit.empty(), "admission: job={} waits for space without end. {}",
                     id, fit);
   job.awaits_larger_disks = true;
 }
 
 std::string PromiseChecker::describe_fit(const JobHistory& job) const {
-  const uint64_t disk_limit_bytes = find_largest_disk(job, job.graph.get_topological_order());
+  const uint64_t disk_limit_bytes =
+      std::min(find_largest_disk(job, job.graph.get_topological_order()), find_protecting_disk(job));
   const DiskDemand demand(job.graph);
   uint64_t other_upload_bytes = 0, other_saved_bytes = 0;
   const uint64_t peak_factor = demand.get_peak_factor();
@@ -241,10 +269,12 @@ std::string PromiseChecker::describe_fit(const JobHistory& job) const {
 
   std::vector<bool> is_stored = find_saved_objects(job);
   const std::vector<bool> is_remaining = find_remaining_tasks(job, is_stored);
-  const uint64_t remaining_bytes = demand.compute_peak_bytes(is_remaining, is_stored) + other_saved_bytes;
-  const uint64_t whole_bytes = demand.compute_peak_bytes() + other_upload_bytes;
-  const uint64_t peak_bytes =
-      replicas_.count_affected_workers() > 0 ? remaining_bytes : std::min(remaining_bytes, whole_bytes);
+  const uint64_t remaining_bytes =
+      demand.compute_peak_bytes(is_remaining, is_stored) + other_saved_bytes + count_kept_bytes(job);
+  const uint64_t whole_bytes = demand.compute_peak_bytes() + other_upload_bytes + sum_over_live_jobs(count_kept_bytes);
+  // A takeover adopts the outputs of rerun=never even if they lie ahead of the order.
+  const bool has_left_order = replicas_.count_affected_workers() > 0 || job.has_adopted_never_task;
+  const uint64_t peak_bytes = has_left_order ? remaining_bytes : std::min(remaining_bytes, whole_bytes);
   if (peak_factor * peak_bytes > disk_limit_bytes) return "";
   return fmt::format("{} times its {} peak_bytes={} fits disk_limit_bytes={}", peak_factor,
                      peak_bytes == remaining_bytes ? "remaining" : "whole", peak_bytes, disk_limit_bytes);

@@ -103,6 +103,11 @@ void JobClient::submit_job() {
   pb::ClientRequest request;
   request.mutable_submit()->set_token(make_submit_token(job_index_));
   state_->submitter.send_request(request, [this, request_time = world_.get_time()](const pb::ClientReply& reply) {
+    if (!reply.submit_wait().empty()) return state_->process->schedule_action(kSecond, [this] { submit_job(); });
+    // The user repeats a submit that has come before the first persistent worker.
+    if (job_ == 0 && reply.error().find("workers have --ephemeral") != std::string::npos &&
+        std::ranges::any_of(world_.scenario.workers, &WorkerSettings::is_ephemeral))
+      return state_->process->schedule_action(kSecond, [this] { submit_job(); });
     if (job_ == 0 && scenario_.may_exceed_disks && reply.error().starts_with("the job's input files are")) {
       world_.observer->observe_refused_submit(job_index_, request_time);
       final_status_.emplace().set_state("refused");

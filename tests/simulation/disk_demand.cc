@@ -4,6 +4,8 @@
 
 #include "simulation/task_command.h"
 
+#include <numeric>
+
 namespace handoff::simulation {
 
 DiskDemand::DiskDemand(const JobGraph& graph) : graph_(graph), object_bytes_(compute_costs(graph, {}).object_bytes) {
@@ -16,7 +18,31 @@ DiskDemand::DiskDemand(const JobGraph& graph) : graph_(graph), object_bytes_(com
     for (const ObjectIndex output : graph.get_outputs(task)) output_bytes += object_bytes_[output];
     upload_bytes_ += settings.is_upload ? output_bytes : 0;
     has_exact_hints_ &= settings.is_upload || settings.disk_hint_bytes == output_bytes;
+    components_.push_back(task);
   }
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+      TaskIndex& component = components_[graph.get_producer(object)];
+      if (graph.get_settings(graph.get_producer(object)).rerun == RerunMode::kNever) continue;
+      for (const TaskIndex consumer : graph.get_consumers(object)) {
+        has_changed |= component != components_[consumer];
+        component = components_[consumer] = std::min(component, components_[consumer]);
+      }
+    }
+  }
+}
+
+bool DiskDemand::is_irreplaceable(ObjectIndex object) const {
+  const TaskSettings& settings = graph_.get_settings(graph_.get_producer(object));
+  return settings.rerun == RerunMode::kNever && !settings.is_skipped;
+}
+
+bool DiskDemand::may_rerun_consumer(ObjectIndex object, const std::vector<bool>& is_remaining) const {
+  return std::ranges::any_of(graph_.get_consumers(object), [&](TaskIndex consumer) {
+    return graph_.get_settings(consumer).rerun != RerunMode::kNever && std::ranges::any_of(order_, [&](TaskIndex task) {
+             return is_remaining[task] && components_[task] == components_[consumer];
+           });
+  });
 }
 
 void DiskDemand::append_to_order(TaskIndex sink, std::vector<bool>& is_visited) {
@@ -45,28 +71,31 @@ uint64_t DiskDemand::compute_peak_bytes() const {
 }
 
 uint64_t DiskDemand::compute_peak_bytes(const std::vector<bool>& is_remaining, std::vector<bool> is_stored) const {
-  std::vector<size_t> reader_counts(graph_.get_object_count());
-  uint64_t stored_bytes = 0;
-  for (ObjectIndex object = 0; object < graph_.get_object_count(); ++object) {
-    reader_counts[object] =
-        std::ranges::count_if(graph_.get_consumers(object), [&](TaskIndex task) { return is_remaining[task]; });
-    is_stored[object] = is_stored[object] && reader_counts[object] > 0;
-    if (is_stored[object]) stored_bytes += object_bytes_[object];
-  }
-  uint64_t peak_bytes = stored_bytes;
+  // Each remaining task has a step from 1 on. The other tasks, and the components without a remaining task, have 0.
+  std::vector<size_t> steps(order_.size()), last_component_steps(order_.size());
+  size_t step_count = 0;
   for (const TaskIndex task : order_) {
-    if (!is_remaining[task]) continue;
-    uint64_t running_bytes = stored_bytes;
-    for (const ObjectIndex output : graph_.get_outputs(task)) {
-      running_bytes += object_bytes_[output];
-      if (reader_counts[output] > 0 && !is_stored[output]) stored_bytes += object_bytes_[output];
-    }
-    peak_bytes = std::max(peak_bytes, running_bytes);
-    for (const ObjectIndex input : graph_.get_inputs(task)) {
-      if (--reader_counts[input] == 0) stored_bytes -= object_bytes_[input];
-    }
+    if (is_remaining[task]) last_component_steps[components_[task]] = steps[task] = ++step_count;
   }
-  return peak_bytes;
+  std::vector<int64_t> changes(step_count + 2);
+  const auto add_interval = [&](size_t first_step, size_t last_step, ObjectIndex object) {
+    changes[first_step] += static_cast<int64_t>(object_bytes_[object]);
+    changes[last_step + 1] -= static_cast<int64_t>(object_bytes_[object]);
+  };
+  for (ObjectIndex object = 0; object < graph_.get_object_count(); ++object) {
+    size_t last_step = 0;
+    for (const TaskIndex consumer : graph_.get_consumers(object)) {
+      const bool is_held = is_irreplaceable(object) && graph_.get_settings(consumer).rerun != RerunMode::kNever;
+      last_step = std::max(last_step, is_held ? last_component_steps[components_[consumer]] : steps[consumer]);
+    }
+    const size_t first_step = steps[graph_.get_producer(object)];
+    const bool has_copy = is_stored[object] && last_step > 0;
+    if (has_copy) add_interval(0, last_step, object);
+    // A rerun writes a stored output again, beside the old one.
+    if (first_step > 0) add_interval(first_step, has_copy ? first_step : std::max(first_step, last_step), object);
+  }
+  std::partial_sum(changes.begin(), changes.end(), changes.begin());
+  return static_cast<uint64_t>(std::ranges::max(changes));
 }
 
 }  // namespace handoff::simulation

@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "simulation/fault_injector.h"
 #include "simulation/hold_scenario.h"
+#include "simulation/protection_mode.h"
 #include "simulation/random_scenario.h"
 #include "simulation/simulation.h"
 
@@ -30,10 +31,14 @@ struct Totals {
 
 void print_scenario(const Scenario& scenario) {
   const SchedulerOptions& options = scenario.scheduler_options;
-  fmt::print("lease_us={} replication={}\n", options.lease_us, static_cast<int>(options.replication));
+  fmt::print("lease_us={} replication={} protection_mode={}\n", options.lease_us, static_cast<int>(options.replication),
+             static_cast<int>(get_protection_mode(scenario)));
   for (const WorkerSettings& worker : scenario.workers) {
-    fmt::print("worker: cpus={} disk_limit_bytes={} link_bytes_per_second={:.0f} slowdown={}\n", worker.cpus,
-               worker.disk_limit_bytes, worker.link_bytes_per_second, worker.slowdown);
+    fmt::print(
+        "worker: cpus={} disk_limit_bytes={} link_bytes_per_second={:.0f} slowdown={} machine_id={} zone={} "
+        "is_ephemeral={}\n",
+        worker.cpus, worker.disk_limit_bytes, worker.link_bytes_per_second, worker.slowdown, worker.machine_id,
+        worker.zone, worker.is_ephemeral);
   }
   for (const JobScenario& job : scenario.jobs) {
     fmt::print("job: submit_time={} may_exceed_disks={}\n{}", job.submit_time, job.may_exceed_disks, job.source);

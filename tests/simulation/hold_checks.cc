@@ -42,12 +42,12 @@ std::vector<bool> find_reusable_tasks(const JobHistory& job, const JobHistory& h
   return is_reusable;
 }
 
-// A reusable task runs anew only if a producer does, if it has rerun=never and not `has_two_copies`, or for
+// A reusable task runs anew only if a producer does, if it has rerun=never and not `has_copies`, or for
 // space. In the last case it must have `output_bytes`, and one such task must not fit beside those that are adopted. A
 // smaller one might, because a task that runs anew can move the front of the serial order and displace an earlier
 // choice.
 void check_adopted_tasks(const JobHistory& job, const std::vector<bool>& is_reusable,
-                         const std::vector<bool>& has_two_copies, const std::vector<int64_t>& output_bytes,
+                         const std::vector<bool>& has_copies, const std::vector<int64_t>& output_bytes,
                          int64_t adoptable_bytes) {
   // By task, whether it is not adopted and has rerun=never, or descends from such a task.
   std::vector<bool> may_lack_copies(job.graph.get_task_count());
@@ -64,8 +64,12 @@ void check_adopted_tasks(const JobHistory& job, const std::vector<bool>& is_reus
     const bool can_adopt = is_reusable[task] && !has_producer(std::not_fn(is_adopted));
     SIMULATION_EXPECT(can_adopt || !is_adopted(task), "job={} task={} has is_adopted=true", job.journaled.id, task);
     if (!is_reusable[task]) continue;
+    SIMULATION_EXPECT(
+        is_adopted(task) || !can_adopt || job.get_rerun_mode(task) != RerunMode::kNever || !has_copies[task],
+        "job={} task={} has rerun=never and its outputs have copies, but it is not adopted", job.journaled.id, task);
     may_lack_copies[task] =
-        (!is_adopted(task) && job.get_rerun_mode(task) == RerunMode::kNever && !has_two_copies[task]) ||
+        (!is_adopted(task) && job.get_rerun_mode(task) == RerunMode::kNever && !has_copies[task]) ||
+        (!is_adopted(task) && job.held_job->rejected_tasks.contains(find_task_in(*job.held_job, job, task))) ||
         has_producer([&](TaskIndex producer) -> bool { return may_lack_copies[producer]; });
     if (is_adopted(task) || may_lack_copies[task]) {
       admitted_bytes += output_bytes[task];
@@ -154,30 +158,29 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
   SIMULATION_EXPECT(held_job.hold_time && held_job.is_live() && job.scenario.predecessor_index &&
                         &held_job.scenario == &world_.scenario.jobs[*job.scenario.predecessor_index],
                     "job={} takes over job={}, which is not its held predecessor", record.job(), record.held_job());
-  job.may_mirror |= held_job.may_mirror;
   job.collected_results = map_contents(job, held_job, held_job.collected_results);
   const std::vector<int64_t> output_bytes = count_held_output_bytes(job);
   const int64_t adoptable_bytes = count_adoptable_bytes(job);
-  std::vector<bool> has_two_copies(job.graph.get_task_count());
-  for (TaskIndex task = 0; task < has_two_copies.size(); ++task) {
+  std::vector<bool> has_copies(job.graph.get_task_count());
+  for (TaskIndex task = 0; task < has_copies.size(); ++task) {
     if (job.graph.get_settings(task).is_upload) continue;
-    has_two_copies[task] =
+    has_copies[task] =
         std::ranges::all_of(held_job.graph.get_outputs(find_task_in(held_job, job, task)), [&](ObjectIndex output) {
           return (held_job.graph.get_consumers(output).empty() && !held_job.graph.is_result(output)) ||
-                 replicas_.count_healthy_holders(record.held_job(), output, held_job.get_content(output), turn_time_) >=
-                     2;
+                 find_healthy_holder(held_job, output);
         });
   }
   for (int index = 0; index < record.objects_size(); ++index) {
     const ObjectIndex held_object = record.held_objects(index);
-    if (!absent_holder_ids_.empty() && !find_healthy_holder(held_job, held_object))
-      job.absent_objects.insert(record.objects(index));
+    if (held_job.protected_objects.contains(held_object) &&
+        !job.graph.get_settings(job.graph.get_producer(record.objects(index))).is_upload)
+      job.protected_objects.insert(record.objects(index));
     replicas_.rename_object(record.held_job(), record.held_objects(index),
                             held_job.get_content(record.held_objects(index)), {record.job(), record.objects(index), 1});
   }
   batch_end_checks_.push_back([=, &job, &held_job, is_reusable = find_reusable_tasks(job, held_job)] {
     SIMULATION_EXPECT(!held_job.is_live(), "job={} stays held after its takeover", held_job.journaled.id);
-    check_adopted_tasks(job, is_reusable, has_two_copies, output_bytes, adoptable_bytes);
+    check_adopted_tasks(job, is_reusable, has_copies, output_bytes, adoptable_bytes);
   });
 }
 
@@ -185,6 +188,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
 void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
   SIMULATION_EXPECT(job.held_job, "job={} task={} commits without an attempt", job.journaled.id, task);
   const JobHistory& held_job = *job.held_job;
+  job.has_adopted_never_task |= job.get_rerun_mode(task) == RerunMode::kNever;
   const TaskIndex source = find_task_in(held_job, job, task);
   for (const auto& [number, attempt] : held_job.attempts[source]) {
     if (!attempt.is_committed) continue;
@@ -223,7 +227,7 @@ void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
 bool PromiseChecker::must_keep_for_takeover(const JobHistory& job, ObjectIndex object) const {
   const auto has_failed = [&](TaskIndex consumer) { return job.journaled.tasks[consumer].has_omitted_outputs(); };
   const bool has_large_disks = world_.scenario.workers[0].disk_limit_bytes == WorkerSettings().disk_limit_bytes;
-  return job.graph.get_hold_on_failure_ms() > 0 && has_large_disks &&
+  return job.graph.get_hold_on_failure_ms() > 0 && (has_large_disks || job.is_never_output(object)) &&
          !job.journaled.tasks[job.graph.get_producer(object)].is_partial &&
          std::ranges::any_of(job.graph.get_consumers(object), has_failed);
 }

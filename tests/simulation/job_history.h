@@ -32,6 +32,15 @@ struct JobHistory {
 
   bool is_live() const { return !end_time.has_value(); }
   RerunMode get_rerun_mode(TaskIndex task) const { return graph.get_settings(task).rerun; }
+  bool is_in_store(ObjectIndex object) const { return journaled.store_urls.contains(object); }
+  bool is_never_output(ObjectIndex object) const {
+    const TaskSettings& settings = graph.get_settings(graph.get_producer(object));
+    return settings.rerun == RerunMode::kNever && !settings.is_upload;
+  }
+  bool is_input_file(ObjectIndex object) const {
+    const TaskSettings& settings = graph.get_settings(graph.get_producer(object));
+    return settings.is_upload && !settings.is_skipped;
+  }
   ObjectContent get_content(ObjectIndex object) const { return journaled.objects[object].get_content(); }
   // Null if the attempt has not started.
   AttemptHistory* find_attempt(TaskIndex task, uint32_t attempt);
@@ -78,13 +87,11 @@ struct JobHistory {
   std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
   std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
   std::set<TaskIndex> rewritten_tasks;          // Their stored outputs have yielded to their reruns.
-  // Adopted without a holder, while a worker was expected to return with replicas, and without two copies since.
-  std::set<ObjectIndex> absent_objects;
-  std::set<ObjectIndex> thinned_objects;  // The scheduler has at some time chosen to keep fewer than two copies.
+  // The irreplaceable objects that have had two copies or a stored one, in this job or in the one that it took over.
+  std::set<ObjectIndex> protected_objects;
+  std::set<TaskIndex> rejected_tasks;  // A rerun has contradicted a finished task with rerun=never.
+  bool has_adopted_never_task = false;
   bool awaits_larger_disks = false;
-  bool risks_never_outputs = false;  // A disks_full event has said so.
-  bool may_mirror = false;
-  bool has_dropped_copies = false;                  // It has had the event disks_full.
   std::set<ObjectIndex> unneeded_unsynced_objects;  // Nothing needed them when their task was saved.
   std::optional<TimeUs> hold_time;
   std::set<TaskIndex> dropped_tasks;     // They were assigned when the job became held.

@@ -32,17 +32,6 @@ bool has_reached_max_failed_tasks(const JobHistory& job) {
          std::ranges::count(job.journaled.tasks, TaskState::kFailed, &TaskRow::state) >= max_failed_tasks;
 }
 
-// As has_reached_max_failed_tasks, but without the tasks that have failed for another reason than their own commands.
-bool is_stopped_by_failed_commands(const JobHistory& job) {
-  const auto is_out_of_retries = [&](TaskIndex task) {
-    const TaskRow& row = job.journaled.tasks[task];
-    return row.state == TaskState::kFailed && row.failure_count > job.graph.get_settings(task).retries;
-  };
-  const uint32_t max_failed_tasks = job.graph.get_max_failed_tasks();
-  return max_failed_tasks > 0 &&
-         std::ranges::count_if(job.graph.get_topological_order(), is_out_of_retries) >= max_failed_tasks;
-}
-
 }  // namespace
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
@@ -64,8 +53,12 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   for (const auto& [worker_id, worker] : absent_workers_)
     has_replaced_absent_worker_ |= replicas_.get_worker_id(worker) != worker_id;
   for (const auto& [worker_id, frame] : turn.sent_frames) {
+    const bool is_shutdown = std::ranges::any_of(frame.messages(), &pb::SchedulerMessage::has_shutdown);
     replicas_.apply_orders(worker_id, frame, [&](const ObjectId& id, const ObjectContent& content, bool is_cache) {
-      batch_end_checks_.push_back([=, this] { check_delete_order(id, content, is_cache); });
+      batch_end_checks_.push_back([=, this] {
+        check_delete_order(id, content, is_cache);
+        if (!is_cache) check_protected_delete(worker_id, id, content, is_shutdown);
+      });
     });
     if (std::ranges::any_of(frame.messages(), [](const auto& message) { return message.shutdown().keeps_replicas(); }))
       check_kept_replicas(worker_id);
@@ -73,11 +66,7 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   for (const Action& check : std::exchange(batch_end_checks_, {})) check();
   for (const Action& update : std::exchange(turn_end_updates_, {})) update();
   for (const ReceivedFrame& received : turn.received_frames) replicas_.apply_losses(received.worker_id);
-  for (JobHistory& job : jobs_ | std::views::values) {
-    std::erase_if(job.absent_objects, [&](ObjectIndex object) {
-      return replicas_.count_durable_copies(job.journaled.id, object, job.get_content(object)) >= 2;
-    });
-  }
+  for (JobHistory& job : jobs_ | std::views::values) record_protected_objects(job);
   record_disconnects();  // A session may have started and ended in this turn.
 }
 
@@ -92,19 +81,15 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     apply_task_record(record.task());
   } else if (record.has_delivery()) {
     apply_delivery_record(record.delivery());
+  } else if (record.has_stored_copy()) {
+    SIMULATION_EXPECT(get_job(record.stored_copy().job()).journaled.apply_stored_copy(record.stored_copy()),
+                      "invalid record: {}", record.ShortDebugString());
   } else if (record.has_put()) {
     const AttemptId id = from_proto(record.put().id());
     const ObjectIndex object = get_job(id.job).graph.get_first_output(id.task) + record.put().output_index();
     const ObjectContent content = from_proto(record.put().content());
     SIMULATION_EXPECT(get_attempt(id).journaled_puts.try_emplace(object, content).first->second == content,
                       "promise 2: {} has two different puts of object={}", id, object);
-  } else if (record.has_event() && record.event().event().kind() == "disks_full") {
-    get_job(record.event().job()).has_dropped_copies = get_job(record.event().job()).may_mirror = true;
-    get_job(record.event().job()).risks_never_outputs |= record.event().event().message().ends_with("rerun=never");
-    check_space_shortage(get_job(record.event().job()));
-  } else if (record.has_event() && record.event().event().kind() == "mirroring") {
-    get_job(record.event().job()).may_mirror = true;
-    check_space_shortage(get_job(record.event().job()));
   } else if (record.event().event().message().starts_with("the rerun needs the space")) {
     JobHistory& job = get_job(record.event().job());
     job.rewritten_tasks.insert(job.graph.find_task(record.event().event().task()).value());
@@ -120,35 +105,23 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
   }
 }
 
-bool PromiseChecker::is_irreplaceable(const JobHistory& job, ObjectIndex object) const {
-  std::set<TaskIndex> visited_tasks;
-  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
-    const TaskIndex producer = job.graph.get_producer(stack.back());
-    stack.pop_back();
-    if (job.get_rerun_mode(producer) == RerunMode::kNever && !job.graph.get_settings(producer).is_skipped) return true;
-    if (!job.may_mirror || !visited_tasks.insert(producer).second) continue;
-    std::ranges::copy_if(job.graph.get_inputs(producer), std::back_inserter(stack), [&](ObjectIndex input) {
-      return !replicas_.find_last_certain_contact(job.journaled.id, input, job.get_content(input), turn_time_);
-    });
-  }
-  return false;
-}
-
 void PromiseChecker::check_kept_replicas(uint64_t worker_id) {
   // The checker does not know the reservations, so only a large disk certainly has the space for a copy.
   const bool has_large_disks = world_.scenario.workers[0].disk_limit_bytes == WorkerSettings().disk_limit_bytes;
-  const size_t peer_count = replicas_.count_healthy_workers(turn_time_);
-  SIMULATION_EXPECT(!has_large_disks || peer_count < 2,
+  const std::vector<uint32_t> peers = replicas_.list_healthy_workers(turn_time_);
+  SIMULATION_EXPECT(!has_large_disks || !is_protecting(peers, world_.scenario.has_stated_zones),
                     "worker_id={} is told to keep its replicas, but peer_count={} can take them", worker_id,
-                    peer_count);
+                    peers.size());
   const auto needs_replica = [&](const ObjectId& id) {
     const JobHistory& job = get_job(id.job);
     // The job may have ended later in this turn.
-    return job.end_time.value_or(world_.get_time()) == world_.get_time() && is_irreplaceable(job, id.object) &&
-           replicas_.count_healthy_holders(id.job, id.object, job.get_content(id.object), turn_time_) < 2;
+    return job.end_time.value_or(world_.get_time()) == world_.get_time() &&
+           (job.is_never_output(id.object) || job.is_input_file(id.object)) &&
+           !is_protecting(replicas_.list_healthy_holders(id.job, id.object, job.get_content(id.object), turn_time_),
+                          world_.scenario.has_stated_zones);
   };
   SIMULATION_EXPECT(replicas_.has_listed_replica(worker_id, needs_replica),
-                    "worker_id={} is told to keep its replicas, but each can be recomputed or has two other copies",
+                    "worker_id={} is told to keep its replicas, but each can be recomputed or is protected without it",
                     worker_id);
 }
 
@@ -157,8 +130,6 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   session_epochs_[worker_id] = record.session_epoch();
   absent_workers_.erase(worker_id);
   if (record.is_absent()) absent_workers_[worker_id] = world_.get_worker(record.name() + ":1").index;
-  absent_holder_ids_.erase(worker_id);
-  if (!record.is_live() && record.may_have_replicas()) absent_holder_ids_.insert(worker_id);
   if (!std::exchange(is_live_[worker_id], record.is_live()) || record.is_live()) return;
   replicas_.record_loss(worker_id);
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;
@@ -189,6 +160,10 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
   SIMULATION_EXPECT(job.is_live() && job.journaled.apply_task(record), "invalid record: {}", record.ShortDebugString());
   const TaskRow row = job.journaled.tasks[task];
+  SIMULATION_EXPECT(job.hold_time || job.get_rerun_mode(task) != RerunMode::kNever ||
+                        job.graph.get_settings(task).is_upload || previous.state != TaskState::kDone ||
+                        (row.state == TaskState::kDone && !row.is_stale),
+                    "promise 3: the commit of job={} task={} with rerun=never is undone", record.job(), task);
   if (job.hold_time) return check_held_task(job, task, previous);
   if (row.committed_attempt != 0 && previous.attempt_count == 0 && !job.graph.get_settings(task).is_upload) {
     apply_adoption(job, task);
@@ -203,12 +178,8 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
   if (previous.state == TaskState::kSaving && row.committed_attempt == 0) job.discard_times[task] = turn_time_;
-  if (previous.state == TaskState::kSaving && job.has_dropped_copies) {
-    for (const ObjectIndex output : job.list_outputs(task)) {
-      if (replicas_.count_durable_copies(record.job(), output, job.get_content(output)) < 2)
-        job.thinned_objects.insert(output);
-    }
-  }
+  if (row.state == TaskState::kDone && job.get_rerun_mode(task) == RerunMode::kNever && previous.attempt_count > 0)
+    batch_end_checks_.push_back([this, &job, task] { check_protection(job, task); });
   if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever)
     check_end_of_sync(job, task);
   if (row.failure_count > previous.failure_count) {
@@ -342,6 +313,10 @@ void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, ui
   const AttemptHistory* attempt = job.find_attempt(task, attempt_number);
   if (attempt && attempt->outputs && has_event(job, task, "earlier tasks need the disk space"))
     return check_unadmitted_attempt(job, task, *attempt);
+  if (attempt && job.journaled.tasks[task].state == TaskState::kFailed && contradicts_never_task(job, task, *attempt)) {
+    job.rejected_tasks.insert(task);
+    return;
+  }
   if (!attempt || attempt->has_failed || attempt->has_worker_fault) return;
   const WorkerMachine& machine = *world_.workers[attempt->worker];
   // A worker kills an attempt for lack of space only if one has exceeded its reservation on a disk that is nearly full.
@@ -380,13 +355,8 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
   if (job.graph.get_settings(producer).is_skipped) return false;
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
-  if (job.absent_objects.contains(object)) return true;
-  // Such an object has two copies, so the faults of one worker cannot destroy it.
-  const Scenario& scenario = world_.scenario;
-  const bool has_two_workers = std::ranges::count(scenario.workers, 0, &WorkerSettings::start_time) >= 2;
-  const bool is_released = job.has_dropped_copies && job.thinned_objects.contains(object) &&
-                           (job.graph.get_settings(producer).is_upload || job.risks_never_outputs);
-  return !has_two_workers || (is_released && !has_room_for_two_copies(job)) || replicas_.count_affected_workers() >= 2;
+  // The faults of one worker cannot destroy a protected object. check_protection says which objects must become one.
+  return !job.protected_objects.contains(object) || replicas_.count_affected_workers() >= 2;
 }
 
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
@@ -397,12 +367,11 @@ void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
   const bool lacks_input = std::ranges::any_of(job.graph.get_inputs(task), [&](ObjectIndex input) {
     return !job.may_omit_input(task, input) && may_be_unrecoverable(job, input);
   });
-  const bool cannot_roll_back = settings.rerun == RerunMode::kNever && row.has_committed() &&
-                                job.has_superseded_input(*job.find_attempt(task, row.committed_attempt));
   const bool has_lost_workers = row.loss_count >= world_.scenario.scheduler_options.max_worker_losses;
   const bool has_disk_errors = row.failure_count > settings.retries && count_faults({FaultKind::kFailingDisk}) > 0;
-  SIMULATION_EXPECT(is_out_of_retries || lacks_input || cannot_roll_back || has_lost_workers || has_disk_errors,
-                    "job={} task={} fails without a cause", job.journaled.id, task);
+  SIMULATION_EXPECT(
+      is_out_of_retries || lacks_input || job.rejected_tasks.contains(task) || has_lost_workers || has_disk_errors,
+      "job={} task={} fails without a cause", job.journaled.id, task);
 }
 
 void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
@@ -412,14 +381,8 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   job.record_release_if_unneeded(object, turn_time_);
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
-  // A stopped job reruns nothing. Only its end or its hold gives up a result that has a healthy holder.
-  const auto is_lost_after_stop = [&] {
-    return is_stopped_by_failed_commands(job) && !find_healthy_holder(job, object) &&
-           job.get_rerun_mode(job.graph.get_producer(object)) != RerunMode::kNever;
-  };
-  SIMULATION_EXPECT(
-      delivery != Delivery::kAbandoned || job.hold_time || may_be_unrecoverable(job, object) || is_lost_after_stop(),
-      "promise 3: the result job={} object={} is abandoned without a cause", record.job(), object);
+  SIMULATION_EXPECT(delivery != Delivery::kAbandoned || job.hold_time || may_be_unrecoverable(job, object),
+                    "promise 3: the result job={} object={} is abandoned without a cause", record.job(), object);
 }
 
 void PromiseChecker::apply_error_record(const pb::ErrorRecord& record) {
@@ -488,9 +451,8 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
 void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache) {
   JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.journaled.tasks[job.graph.get_producer(id.object)];
-  if (replicas_.count_durable_copies(id.job, id.object, content) < 2) job.thinned_objects.insert(id.object);
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
-  if (job.rewritten_tasks.contains(job.graph.get_producer(id.object))) return;
+  if (job.rewritten_tasks.contains(job.graph.get_producer(id.object)) || job.is_in_store(id.object)) return;
   SIMULATION_EXPECT(!(job.is_needed(id.object) || must_keep_for_takeover(job, id.object)) ||
                         replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),
                     "promise 3: the scheduler deletes {}, the last {}copy of a needed object", id,

@@ -56,8 +56,6 @@ class PromiseChecker : public Observer {
   // journal_checks.cc: what the scheduler decides.
   void apply_record(const pb::JournalRecord& record);
   void apply_worker_record(const pb::WorkerRecord& record);
-  // Whether no rerun can restore `object`. In a job that mirrors, that includes the reruns of its deleted ancestors.
-  bool is_irreplaceable(const JobHistory& job, ObjectIndex object) const;
   // Call when a Shutdown lets the worker keep its replicas.
   void check_kept_replicas(uint64_t worker_id);
   void apply_task_record(const pb::TaskRecord& record);
@@ -83,9 +81,23 @@ class PromiseChecker : public Observer {
   std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
   // Whether `task` has committed, and each needed output has a listed copy on a worker that is not silent.
   bool is_rerun_unneeded(const JobHistory& job, TaskIndex task) const;
-  bool has_room_for_two_copies(const JobHistory& job) const;
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
+
+  // protection_checks.cc.
+  // Whether copies on `workers` meet --protect. With `uses_zones`, they must be in two zones.
+  bool is_protecting(const std::vector<uint32_t>& workers, bool uses_zones) const;
+  // Whether the scheduler certainly knows workers of two stated zones.
+  bool has_two_healthy_zones() const;
+  // Call when a task with rerun=never or an upload counts as saved.
+  void check_protection(JobHistory& job, TaskIndex task);
+  // Call after the turn in which the scheduler has ordered `worker_id` to delete a durable replica of `id`.
+  void check_protected_delete(uint64_t worker_id, const ObjectId& id, const ObjectContent& content, bool is_shutdown);
+  void record_protected_objects(JobHistory& job) const;
+  // Whether the commit of `attempt` would roll back a finished task with rerun=never.
+  bool contradicts_never_task(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const;
+  // Returns the largest size for which healthy workers can hold the two copies of an output of `job` with rerun=never.
+  uint64_t find_protecting_disk(const JobHistory& job) const;
 
   // hold_checks.cc.
   void apply_hold(JobHistory& job);
@@ -110,7 +122,7 @@ class PromiseChecker : public Observer {
   bool has_event(const JobHistory& job, TaskIndex task, std::string_view text) const;
   // Whether `task` may fail alone for space.
   bool may_be_oversized(const JobHistory& job, TaskIndex task) const;
-  // Call when the job gives up its second copies, or what it holds for reruns.
+  // Call when the job deletes the outputs that a rerun replaces.
   void check_space_shortage(const JobHistory& job) const;
   // Returns the bytes that `job` can certainly adopt and still leave the space for it and the other jobs to finish.
   int64_t count_adoptable_bytes(const JobHistory& job) const;
@@ -134,8 +146,7 @@ class PromiseChecker : public Observer {
   TimeUs first_event_time_ = 0;
   TimeUs last_event_time_ = 0;
   std::vector<pb::JournalRecord> turn_events_;
-  std::map<uint64_t, bool> is_live_;  // By worker id, as journaled.
-  std::set<uint64_t> absent_holder_ids_;
+  std::map<uint64_t, bool> is_live_;             // By worker id, as journaled.
   std::map<uint64_t, uint32_t> absent_workers_;  // By worker id, as journaled.
   bool has_replaced_absent_worker_ = false;
   std::vector<Action> batch_end_checks_;

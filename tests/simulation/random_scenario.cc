@@ -60,6 +60,21 @@ void draw_workers(Random& random, Scenario& scenario) {
   }
 }
 
+// Has its own random numbers, which keeps the scenarios of the seeds that regression tests name.
+void draw_failure_domains(Scenario& scenario) {
+  Random random(mix_bits(scenario.seed) + 1);
+  scenario.has_stated_zones = random.draw_bool(0.2);
+  const bool has_ephemeral_workers = random.draw_bool(0.2);
+  for (WorkerSettings& worker : scenario.workers) {
+    // The workers of one machine share a zone.
+    if (scenario.has_stated_zones)
+      worker.zone = worker.machine_id != 0 ? worker.machine_id % 2 : random.draw_integer(0, 2);
+    worker.is_ephemeral = has_ephemeral_workers && &worker != &scenario.workers.front() && random.draw_bool(0.7);
+  }
+  if (scenario.workers.size() >= 2 && random.draw_bool(0.15))
+    scenario.scheduler_options.protection_mode = ProtectionMode::kWorker;
+}
+
 // Adds the jobs and sizes the disks for them. Returns the time that the slowest worker would take alone.
 TimeUs draw_jobs(Random& random, Focus focus, Scenario& scenario) {
   const uint32_t max_cpus = std::ranges::max(scenario.workers, {}, &WorkerSettings::cpus).cpus;
@@ -143,6 +158,7 @@ Scenario generate_random_scenario(uint64_t seed, std::optional<Focus> fixed_focu
   draw_workers(random, scenario);
   if (focus == Focus::kAdmission && random.draw_bool(0.5)) scenario.workers.resize(1);
   if (focus == Focus::kRedundancy) scenario.workers = {scenario.workers.front(), scenario.workers.back()};
+  draw_failure_domains(scenario);
   const TimeUs serial_time_us = draw_jobs(random, focus, scenario);
   const TimeUs horizon_us = 300 * kMillisecond + serial_time_us / std::sqrt(scenario.workers.size());
   if (seed % 8 != 0) draw_faults(random, focus, horizon_us, scenario);

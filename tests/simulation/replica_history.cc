@@ -8,6 +8,17 @@
 #include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
+namespace {
+
+std::vector<uint32_t> list_workers(const World& world, const auto& is_listed) {
+  std::vector<uint32_t> workers;
+  for (const auto& machine : world.workers) {
+    if (is_listed(machine)) workers.push_back(machine->index);
+  }
+  return workers;
+}
+
+}  // namespace
 
 ReplicaHistory::ReplicaHistory(const World& world, ReplicaPredicate is_saved)
     : world_(world), is_saved_(std::move(is_saved)), workers_(world.workers.size()) {}
@@ -27,6 +38,9 @@ void ReplicaHistory::apply_arrivals(const ReceivedFrame& received, TimeUs turn_t
   for (const pb::WorkerMessage& message : received.frame.messages()) {
     if (message.has_hello()) {
       listing.has_sent_hello = true;
+      for (const auto& machine : world_.workers) {
+        if (machine->name == message.hello().name()) listing.worker = machine->index;
+      }
       listing.connection = received.connection;
       listing.last_inventory.clear();
       listing.last_inventory_cache_ids.clear();
@@ -186,11 +200,14 @@ bool ReplicaHistory::has_reported_copy(JobId job, ObjectIndex object, const Obje
   });
 }
 
-size_t ReplicaHistory::count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const {
-  return std::ranges::count_if(listings_ | std::views::values, [&](const Listing& listing) {
-    return std::ranges::any_of(listing.find_ids(job, object, content),
-                               [&](const ObjectId& id) { return !listing.cache_ids.contains(id); });
-  });
+std::vector<uint32_t> ReplicaHistory::list_durable_holders(JobId job, ObjectIndex object,
+                                                           const ObjectContent& content) const {
+  std::vector<uint32_t> holders;
+  for (const Listing& listing : listings_ | std::views::values) {
+    const auto is_durable = [&](const ObjectId& id) { return !listing.cache_ids.contains(id); };
+    if (std::ranges::any_of(listing.find_ids(job, object, content), is_durable)) holders.push_back(listing.worker);
+  }
+  return holders;
 }
 
 std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content,
@@ -208,17 +225,17 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
   return std::nullopt;
 }
 
-size_t ReplicaHistory::count_healthy_workers(TimeUs time) const {
-  return std::ranges::count_if(world_.workers, [&](const auto& machine) {
+std::vector<uint32_t> ReplicaHistory::list_healthy_workers(TimeUs time) const {
+  return list_workers(world_, [&](const auto& machine) {
     if (!is_healthy(machine->index, time)) return false;
     const Listing& listing = listings_.at(get_worker_id(machine->index));
     return listing.is_ready && !listing.has_sent_hello && !listing.disconnect_time;
   });
 }
 
-size_t ReplicaHistory::count_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content,
-                                             TimeUs time) const {
-  return std::ranges::count_if(world_.workers, [&](const auto& machine) {
+std::vector<uint32_t> ReplicaHistory::list_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content,
+                                                           TimeUs time) const {
+  return list_workers(world_, [&](const auto& machine) {
     const auto listing = listings_.find(get_worker_id(machine->index));
     if (listing == listings_.end() || !is_healthy(machine->index, time) || listing->second.disconnect_time)
       return false;

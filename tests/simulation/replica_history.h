@@ -48,7 +48,9 @@ class ReplicaHistory {
   }
   // Whether a Hello that no Welcome has answered yet lists these bytes.
   bool has_reported_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
-  size_t count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const;
+  // Returns the workers that list a durable replica with these bytes, also in a directory that has been replaced.
+  std::vector<uint32_t> list_durable_holders(JobId job, ObjectIndex object, const ObjectContent& content) const;
+  uint32_t get_worker_index(uint64_t worker_id) const { return listings_.at(worker_id).worker; }
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
   // Whether a worker lists these bytes that was reachable at the time `since`, or has served a download after it.
   bool has_reachable_copy(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs since) const;
@@ -63,14 +65,15 @@ class ReplicaHistory {
   void record_fault(const Fault& fault);
   // Whether no fault could have made the worker look lost or unusable at `time`.
   bool is_healthy(uint32_t worker, TimeUs time) const;
-  // Counts the healthy workers that are connected and have sent Ready.
-  size_t count_healthy_workers(TimeUs time) const;
+  // Returns the healthy workers that are connected and have sent Ready.
+  std::vector<uint32_t> list_healthy_workers(TimeUs time) const;
   // Returns a healthy worker that has an intact, listed replica with these bytes, and of which the scheduler has
   // handled a frame after `heard_after`.
   std::optional<uint32_t> find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time,
                                               TimeUs heard_after = -1) const;
-  // Counts the healthy workers that have an intact, listed and durable replica with these bytes.
-  size_t count_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time) const;
+  // Returns the healthy workers that have an intact, listed and durable replica with these bytes.
+  std::vector<uint32_t> list_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content,
+                                             TimeUs time) const;
   // The workers that a fault so far could have cost a replica.
   size_t count_affected_workers() const;
   // When the last fault so far that can delay the worker's cleanup ends.
@@ -79,6 +82,7 @@ class ReplicaHistory {
  private:
   // Of one worker directory.
   struct Listing {
+    uint32_t worker = 0;  // The index of its machine.
     std::map<ObjectId, ObjectContent> replicas;
     std::set<ObjectId> cache_ids;           // Those that were last reported as not synced.
     std::map<ObjectId, pb::Fetch> fetches;  // The unfinished downloads.

@@ -4,6 +4,7 @@
 
 #include "simulation/journal_reader.h"
 #include "simulation/policies.h"
+#include "simulation/protection_mode.h"
 
 namespace handoff::simulation {
 namespace {
@@ -44,6 +45,7 @@ void SchedulerHost::start_process() {
                    records_.size());
   process_ = std::make_shared<Process>(world_.events);
   SchedulerOptions options = scenario_.scheduler_options;
+  options.protection_mode = get_protection_mode(scenario_);
   options.make_policy = make_policy_factory(world_);
   scheduler_ = std::make_unique<Scheduler>(options);
   // A reboot resets the monotonic clock.

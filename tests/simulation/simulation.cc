@@ -74,16 +74,18 @@ class Simulation {
     return world_.observer->has_replaced_absent_worker() ? get_absence_timeout(scenario_.scheduler_options) : 0;
   }
 
-  // Cancels a job that waits for larger disks to keep two copies, as its user could. Returns whether there was one.
+  // Cancels a job that waits for larger disks to keep its outputs of rerun=never, as its user could. Returns whether
+  // there was one.
   bool cancel_waiting_job() {
     if (!scheduler_.get_scheduler()) return false;
     for (const JobClient& client : clients_) {
       const JobId job = client.get_job_id();
       const pb::ClientReply reply = send_query([&](auto& request) { request.mutable_status()->set_job(job); });
       const auto is_space_note = [](const std::string& note) {
-        return note.find("to keep two copies") != std::string::npos;
+        return note.find("to keep its outputs with rerun=never") != std::string::npos;
       };
       if (job == 0 || std::ranges::none_of(reply.job_status().notes(), is_space_note)) continue;
+      SIMULATION_TRACE(world_, "state", "{}", describe_state(job));
       world_.observer->observe_space_wait(job);
       pb::ClientRequest request;
       request.set_protocol_version(kProtocolVersion);

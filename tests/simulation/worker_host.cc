@@ -149,8 +149,8 @@ void WorkerHost::receive_frame(const std::string& payload) {
     if (message.has_welcome()) store.mark_unlisted_replicas(message.welcome());
     keeps_replicas_ |= message.shutdown().keeps_replicas();
   }
-  SIMULATION_EXPECT(!keeps_replicas_ || has_received_signal, "{} is told to keep its replicas without a signal",
-                    machine.name);
+  SIMULATION_EXPECT(!keeps_replicas_ || has_received_signal || machine.settings.time_limit_us > 0,
+                    "{} is told to keep its replicas without a signal or a time limit", machine.name);
   deliver_event(std::move(event));
 }
 

@@ -52,7 +52,7 @@ bool RequestHandler::is_submit_due(PendingSubmit& submit) const {
   const TimeUs now = view_.get_time();
   if (!core_.can_submit_job(submit.token, *submit.job) || now < submit.next_check_at) return false;
   submit.next_check_at = now + kCheckIntervalUs;
-  return now >= submit.takeover_deadline || !core_.awaits_held_copies(*submit.job);
+  return now >= submit.takeover_deadline || !core_.check_held_copies(*submit.job).is_repairing;
 }
 
 void RequestHandler::answer_pending_submits() {
@@ -79,7 +79,10 @@ void RequestHandler::answer_environment_requests() {
 
 void RequestHandler::answer_submit(PendingSubmit submit) {
   pb::ClientReply reply;
-  if (const absl::StatusOr<JobId> id = core_.submit_job(submit.token, std::move(submit.job)); !id.ok()) {
+  if (std::string absence = core_.check_held_copies(*submit.job).absence; !absence.empty()) {
+    core_.abandon_submit(submit.token);
+    reply.set_submit_wait(std::move(absence));
+  } else if (const absl::StatusOr<JobId> id = core_.submit_job(submit.token, std::move(submit.job)); !id.ok()) {
     reply.set_error(std::string(get_message(id.status())));
   } else if (const Job* job = view_.find_job(*id)) {
     *reply.mutable_job_status() = build_job_status(core_, *job);

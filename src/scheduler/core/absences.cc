@@ -48,11 +48,13 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained) 
   // Another worker of the same size may replace one whose directory is deleted.
   if (is_deleted || (!is_absent && !is_drained && !worker.record.is_draining()))
     state.lost_disk_timeouts_us[worker.index] = get_absence_timeout(state.options);
+  if (!is_absent) return;
+  std::vector<Key> replicas = worker.list_replicas();
+  std::erase_if(replicas, [&](Key key) { return !worker.has_present_replica(key); });
   // The replicas of an unreachable worker are not listed.
-  if (is_absent)
-    state.absences[worker.index] = {get_absence_timeout(state.options),
-                                    worker.is_unreachable() || is_unreported ? 0 : worker.last_heard_at,
-                                    worker.list_replicas()};
+  state.absences[worker.index] = {get_absence_timeout(state.options),
+                                  worker.is_unreachable() || is_unreported ? 0 : worker.last_heard_at,
+                                  std::move(replicas)};
 }
 
 void record_location(State& state, const WorkerEntry& worker, uint64_t location_id) {
@@ -123,18 +125,6 @@ bool has_absent_worker(const State& state) {
                              [&](const auto& entry) { return !state.get_worker(entry.first).is_live(); });
 }
 
-bool has_absent_copy_target(const State& state) {
-  const std::vector<uint64_t>& omitted_ids = state.options.omitted_location_ids;
-  return std::ranges::any_of(state.absences, [&](const auto& entry) {
-    const auto& [index, absence] = entry;
-    const WorkerEntry& worker = state.get_worker(index);
-    // A worker with an inventory has connected since this scheduler started, so something else starts it.
-    const bool is_omitted =
-        absence.inventory_at == 0 && std::ranges::count(omitted_ids, worker.record.location_id()) != 0;
-    return !worker.is_live() && !is_omitted;
-  });
-}
-
 bool has_absent_holder(const State& state, const Job& job) {
   return find_oldest_absent_inventory(state, job).has_value();
 }
@@ -168,10 +158,6 @@ TimeUs get_remaining_absence(const State& state, const Job& job, Key key) {
       remaining_us = std::max(remaining_us, absence.remaining_us);
   }
   return remaining_us;
-}
-
-bool has_larger_absent_disk(const State& state) {
-  return std::cmp_greater(get_largest_absent_disk_bytes(state), state.admission.largest_limit_bytes);
 }
 
 uint64_t get_largest_absent_disk_bytes(const State& state) {

@@ -23,9 +23,6 @@ void expire_absences(State& state);
 
 std::vector<std::string> list_absent_workers(const State& state);
 bool has_absent_worker(const State& state);
-// Whether an absent worker is expected to take a second copy. One that `cluster start` has omitted is not, but may
-// still return with replicas.
-bool has_absent_copy_target(const State& state);
 // Whether an absent worker may return with replicas of `job`, or of a job that it has taken over.
 bool has_absent_holder(const State& state, const Job& job);
 // Whether one of those workers may have `object`. Their replicas are known only until the scheduler restarts.
@@ -34,8 +31,6 @@ bool may_have_absent_replica(const State& state, const Job& job, ObjectIndex obj
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job);
 // Returns for how much longer those workers suspend the wait for the missing object `key`.
 TimeUs get_remaining_absence(const State& state, const Job& job, Key key);
-// Whether an absent worker has a higher --disk-limit than every worker that keeps replicas.
-bool has_larger_absent_disk(const State& state);
 // Returns the highest --disk-limit of the workers that have crashed or been cut off within the absence timeout, or 0.
 // They are not absent, but nothing fails for the lack of a disk of that size.
 uint64_t get_largest_lost_disk_bytes(const State& state);

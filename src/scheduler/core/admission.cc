@@ -2,7 +2,6 @@
 
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
-#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/shortage.h"
 
@@ -85,16 +84,15 @@ int64_t count_unchecked_bytes(const State& state, const Job& job, TaskIndex task
   return bytes;
 }
 
-// The copies that share the only machine are spread once a second one has joined.
-void queue_copies_for_new_machine(State& state) {
-  const bool is_one_machine = has_one_machine(state);
-  bool was_one_machine = false;
-  for (const WorkerIndex index : state.live_workers)
-    was_one_machine |= std::exchange(state.get_worker(index).shared_only_machine, is_one_machine);
-  if (is_one_machine || !was_one_machine) return;
-  for (const Job* job : state.list_live_jobs()) {
-    if (job->booking.has_irreplaceable_output) queue_replication(state, *job);
-  }
+// Whether the second copy of `task`'s outputs fits where protection needs it. That space is less than half of the pool
+// if one failure domain has most of the disks, or few workers are persistent. Tasks ahead of the order get half of it.
+bool has_second_copy_space(const State& state, const Job& job, TaskIndex task, int64_t bytes) {
+  const int64_t capacity_bytes = state.protection.capacity_bytes;
+  const int64_t copy_bytes = get_second_copy_bytes(job, task, bytes);
+  if (copy_bytes == 0 || !job.has_protected_output(task) || job.has_store() ||
+      job.get_rank(task) == job.booking.front_rank || 2 * capacity_bytes >= state.admission.capacity_bytes)
+    return true;
+  return state.admission.second_copy_bytes + copy_bytes <= capacity_bytes / 2;
 }
 
 // Whether any worker has the resources for `task`, including the draining ones.
@@ -112,22 +110,14 @@ bool has_only_timed_drains(const State& state) {
 
 }  // namespace
 
-bool has_one_machine(const State& state) {
-  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
-    const uint64_t machine_id = state.get_worker(index).machine_id;
-    return machine_id != 0 && machine_id == state.get_worker(state.live_workers.front()).machine_id;
-  });
-}
-
 void measure_pool(State& state) {
-  queue_copies_for_new_machine(state);
+  measure_protection(state);
   AdmissionState& admission = state.admission;
   admission.max_output_bytes = 0;
   for (const auto& [need_bytes, id] : get_started_jobs(state)) {
     admission.max_output_bytes = std::max(admission.max_output_bytes, state.live_jobs.at(id)->booking.max_output_bytes);
   }
   uint64_t packed_bytes = 0;
-  uint64_t total_bytes = 0;
   uint64_t largest_bytes = 0;
   uint64_t largest_limit_bytes = 0;
   int64_t worker_count = 0;
@@ -136,7 +126,6 @@ void measure_pool(State& state) {
     if (!worker.keeps_replicas()) continue;
     const uint64_t disk_bytes = std::min(worker.capacity_bytes, kMaxDiskBytes);
     packed_bytes += disk_bytes - std::min(disk_bytes, admission.max_output_bytes);
-    total_bytes += disk_bytes;
     largest_bytes = std::max(largest_bytes, disk_bytes);
     largest_limit_bytes = std::max(largest_limit_bytes, std::min(worker.configured_capacity_bytes, kMaxDiskBytes));
     ++worker_count;
@@ -144,16 +133,9 @@ void measure_pool(State& state) {
   admission.capacity_bytes = static_cast<int64_t>(std::max(packed_bytes, largest_bytes));
   admission.largest_disk_bytes = static_cast<int64_t>(largest_bytes);
   admission.largest_limit_bytes = static_cast<int64_t>(largest_limit_bytes);
-  admission.mirror_capacity_bytes = static_cast<int64_t>(std::min(total_bytes / 2, total_bytes - largest_bytes));
-  const int64_t copy_count = worker_count == 1 ? 1 : 2;
+  const int64_t copy_count = worker_count == 1 || state.options.protection_mode == ProtectionMode::kNone ? 1 : 2;
   if (std::exchange(admission.copy_count, copy_count) == copy_count) return;
-  for (Job* job : state.list_live_jobs()) {
-    admission.outdated_profiles.insert(job->get_id());
-    // A second disk has space for the copies that the job gave up on a single one.
-    if (worker_count == 1 || !std::exchange(job->is_short_of_space, false)) continue;
-    job->risks_never_outputs = false;
-    queue_replication(state, *job);
-  }
+  for (const JobId id : state.live_jobs | std::views::keys) admission.outdated_profiles.insert(id);
 }
 
 const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state) {
@@ -188,6 +170,7 @@ bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes) {
     state.admission.capacity_bytes = static_cast<int64_t>(std::max(
         static_cast<double>(admission.capacity_bytes) - lost_bytes, static_cast<double>(admission.largest_disk_bytes)));
   }
+  if (!has_second_copy_space(state, job, task, bytes)) return false;
   return is_safe(state, job, task, bytes, admission.held_bytes) || (bytes > 0 && releases_bytes(job, task, bytes));
 }
 
@@ -205,9 +188,7 @@ bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_
   const int64_t added_bytes = bytes - get_booked_bytes(job, task);
   const bool is_usage_low =
       held_bytes + added_bytes <= state.admission.capacity_bytes / (held_bytes == job.booking.held_bytes ? 2 : 4);
-  // The copies for mirroring lie on other disks, so they do not count against the largest one.
-  const int64_t copy_bytes = state.admission.output_copy_bytes + get_output_copy_bytes(job, task, added_bytes);
-  const bool fits_half_disk = held_bytes + added_bytes - copy_bytes <= state.admission.largest_limit_bytes / 2;
+  const bool fits_half_disk = held_bytes + added_bytes <= state.admission.largest_limit_bytes / 2;
   return is_usage_low || fits_half_disk || is_pool_unknown(state) || releases_bytes(job, task, bytes) ||
          is_safe(state, job, task, bytes, held_bytes) ||
          is_safe(state, job, task, bytes, held_bytes - count_unchecked_bytes(state, job, task));
@@ -219,15 +200,13 @@ bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t s
   const int64_t min_need_bytes = job.booking.has_unhinted_task ? admission.largest_disk_bytes / 2 : 0;
   const int64_t need_bytes =
       ahead_bytes + std::clamp(get_need_bytes(job, job.tasks.size()), min_need_bytes, admission.largest_disk_bytes);
-  // The copies for mirroring can be released, so they count as free space and make no finished task run again.
-  const auto get_required_bytes = [](const auto& sums) { return sums.held_bytes - sums.output_copy_bytes; };
-  int64_t free_bytes = admission.capacity_bytes - get_required_bytes(admission) + get_required_bytes(held_job.booking);
+  int64_t free_bytes = admission.capacity_bytes - admission.held_bytes + held_job.booking.held_bytes;
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
     if (need_bytes <= free_bytes) break;
     if (id == held_job.get_id()) continue;
     const Job& other = *state.live_jobs.at(id);
     if (get_promised_bytes(admission, other) + stored_bytes > free_bytes) return false;
-    free_bytes += get_required_bytes(other.booking);
+    free_bytes += other.booking.held_bytes;
   }
   return need_bytes <= free_bytes;
 }

@@ -21,9 +21,6 @@ inline constexpr uint64_t kMaxDiskBytes = uint64_t{1} << 48;
 // Recomputes the capacity of the pool. Linear in the workers.
 void measure_pool(State& state);
 
-// Whether all live workers are known to share a machine.
-bool has_one_machine(const State& state);
-
 // Looks for better serial orders for the jobs whose orders need over half of the pool.
 void revise_large_orders(State& state);
 

@@ -14,6 +14,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/retry_delays.h"
+#include "scheduler/core/shortage.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/usage.h"
 
@@ -49,15 +50,6 @@ void raise_min_disk_bytes(State& state, Job& job, TaskIndex task, uint64_t bytes
   TaskRow row = job.get_row(task);
   row.min_disk_bytes = std::max(bytes, row.min_disk_bytes + 1);
   update_task(state, job, task, row);
-}
-
-bool exceeds_every_disk(const State& state, const Job& job, TaskIndex task) {
-  const uint64_t bytes = count_input_bytes(job, task) + job.get_row(task).min_disk_bytes;
-  if (has_absent_worker(state) || bytes <= get_largest_lost_disk_bytes(state)) return false;
-  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
-    const WorkerEntry& worker = state.get_worker(index);
-    return worker.session != SessionState::kAwaited && bytes > worker.configured_capacity_bytes;
-  });
 }
 
 // Acts on the cause of a failure, and returns whether it was the task's own.
@@ -174,13 +166,13 @@ Verdict validate_report(const State& state, const Job& job, TaskIndex task, cons
     if (can_discard_rerun(state, job, task)) return Verdict::kDiscard;
     if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(job, task))
       return Verdict::kDefer;
-    // A rollback that reaches a task with rerun=never fails the job.
-    if (is_complete && job.booking.has_never_task && has_absent_holder(state, job) &&
-        job.graph->get_settings(task).rerun == RerunMode::kConsistent)
+    // An absent worker may return with the bytes from which a task with rerun=never has made its outputs.
+    if (is_complete && has_absent_holder(state, job) && find_contradicted_task(job, task, report))
       return Verdict::kDefer;
   }
   if (!is_complete) return Verdict::kFailure;
-  return matches_expected_digest(job, task, report) ? Verdict::kCommit : Verdict::kUnreproduced;
+  const bool is_reproduced = matches_expected_digest(job, task, report) && !find_contradicted_task(job, task, report);
+  return is_reproduced ? Verdict::kCommit : Verdict::kUnreproduced;
 }
 
 }  // namespace
@@ -228,7 +220,7 @@ void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worke
   worker.exclusive_attempt_count += attempt.is_exclusive ? 1 : 0;
   for (const auto& [name, count] : settings.resources) worker.used_resources[name] += count;
   job.assigned_cpus += settings.cpus;
-  ++state.activity_count;
+  state.count_activity(job, 1);
 }
 
 void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
@@ -245,7 +237,7 @@ void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& wor
   for (const auto& [name, count] : job.get_demand(task).resources) worker.used_resources[name] -= count;
   job.assigned_cpus -= job.graph->get_settings(task).cpus;
   job.background_processes.erase(task);
-  --state.activity_count;
+  state.count_activity(job, -1);
   if (attempt.deferred_report != nullptr) state.worklists.deferred_attempts.erase(job.get_key(task));
   state.notify_load(worker);
 }
@@ -271,8 +263,9 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   register_attempt(state, job, task, worker, reserved_bytes);
   ++state.metrics.attempt_count;
   state.stall = {};
-  state.absence_wait_started_at = 0;
-  job.has_failed_search = false;
+  job.stall.exhausted_at = 0;
+  job.stall.has_failed_search = false;
+  job.stall.note.clear();
 
   pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());
@@ -376,7 +369,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
                                 report.id().attempt(), format_size(output_bytes)));
       return requeue_task(state, job, task, job.get_row(task));
     case Verdict::kUnreproduced:
-      return fail_unreproduced_task(state, job, task);
+      return fail_unreproduced_task(state, job, task, find_contradicted_task(job, task, report));
     case Verdict::kNotStarted:
       return requeue_unstarted_task(state, job, task);
     case Verdict::kFailure:

@@ -63,7 +63,7 @@ void add_release(Job& job, uint32_t rank, int64_t bytes) {
 
 void add_held_bytes(Job& job, TaskIndex task, int64_t bytes) {
   job.booking.held_bytes += bytes;
-  job.booking.output_copy_bytes += get_output_copy_bytes(job, task, bytes);
+  job.booking.second_copy_bytes += get_second_copy_bytes(job, task, bytes);
 }
 
 void add_task(Job& job, TaskIndex task, int sign) {
@@ -102,6 +102,8 @@ void add_task(Job& job, TaskIndex task, int sign) {
 
 Booking get_due_booking(const Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
+  if (!entry.is_needed() && job.is_never_output(object) && !entry.holders.empty() && !job.is_in_store(object))
+    return Booking::kKept;
   if (entry.reference_count == 0 && (entry.hold_count == 0 || job.can_recompute(object))) return Booking::kNone;
   if (job.is_stored_durably(object)) return Booking::kNone;  // Its replicas yield their space to anything else.
   if (!entry.holders.empty()) return Booking::kStored;
@@ -113,7 +115,7 @@ void add_object(Job& job, ObjectIndex object, int sign) {
   if (entry.booking == Booking::kNone) return;
   const TaskIndex producer = job.graph->get_producer(object);
   const int64_t bytes = sign * static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(producer);
-  add_release(job, entry.release_rank, bytes);
+  if (entry.booking != Booking::kKept) add_release(job, entry.release_rank, bytes);
   if (entry.booking == Booking::kAwaitedUpload) return add_allocation(job, producer, bytes);
   add_held_bytes(job, producer, bytes);
   job.tasks[producer].stored_bytes += bytes;
@@ -152,7 +154,7 @@ void update_booked_sizes(Job& job) {
 void build_profile(Job& job) {
   DiskBooking& booking = job.booking;
   booking.profile = PrefixPeakTree(2 * job.tasks.size());
-  booking.held_bytes = booking.output_copy_bytes = 0;
+  booking.held_bytes = booking.second_copy_bytes = 0;
   booking.future_bytes = booking.estimated_bytes = booking.in_order_bytes = 0;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     job.tasks[task].stored_bytes = 0;
@@ -243,9 +245,8 @@ int64_t get_booked_bytes(const Job& job, TaskIndex task) {
   return static_cast<int64_t>(bytes) * job.get_booked_copy_count(task);
 }
 
-int64_t get_output_copy_bytes(const Job& job, TaskIndex task, int64_t booked_bytes) {
-  if (!job.booking.has_output_copies || !job.can_recompute_outputs(task)) return 0;
-  return booked_bytes - booked_bytes / job.booking.copy_count;
+int64_t get_second_copy_bytes(const Job& job, TaskIndex task, int64_t booked_bytes) {
+  return booked_bytes - booked_bytes / job.get_booked_copy_count(task);
 }
 
 std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task) {
@@ -265,36 +266,29 @@ std::optional<double> estimate_size(const Job& job, ObjectIndex object) {
          samples.sample_count;
 }
 
-int64_t estimate_single_copy_peak(const Job& job, bool is_whole_job) {
+int64_t estimate_single_copy_peak(const Job& job) {
   std::vector<int64_t> changes(job.tasks.size() + 1);  // By rank.
   const auto add_interval = [&](uint32_t first_rank, uint32_t last_rank, int64_t bytes) {
     changes[first_rank] += bytes;
     changes[last_rank + 1] -= bytes;
   };
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
-    const bool will_write = is_whole_job || job.get_row(task).state <= TaskState::kAssigned;
+    const bool will_write = job.get_row(task).state <= TaskState::kAssigned;
     const bool is_hinted =
         job.graph->get_settings(task).disk_hint_bytes > 0 && job.get_row(task).committed_attempt == 0;
     const uint32_t first_rank = will_write ? job.get_rank(task) : 0;
-    const bool is_unknown = is_whole_job && job.get_row(task).committed_attempt == 0;
-    const auto known_bytes = static_cast<int64_t>(std::min(
-        std::max(job.graph->get_settings(task).disk_hint_bytes, job.get_row(task).min_disk_bytes), kMaxBookedBytes));
-    const int64_t task_bytes = is_whole_job ? known_bytes
-                               : will_write ? get_booked_bytes(job, task) / job.get_booked_copy_count(task)
-                                            : 0;
+    const int64_t task_bytes = will_write ? get_booked_bytes(job, task) / job.get_booked_copy_count(task) : 0;
     int64_t scratch_bytes = task_bytes;
     for (const ObjectIndex output : job.get_outputs(task)) {
       const Object& entry = job.objects[output];
       if (!will_write && (entry.booking == Booking::kNone || entry.reference_count == 0)) continue;
       uint32_t last_rank = first_rank;
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-        if (is_whole_job || is_open(job.get_row(consumer).state))
-          last_rank = std::max(last_rank, job.get_rank(consumer));
+        if (is_open(job.get_row(consumer).state)) last_rank = std::max(last_rank, job.get_rank(consumer));
       }
       // A hint does not say how it divides among several outputs.
-      const int64_t bytes = is_hinted && job.graph->get_output_count(task) == 1 ? task_bytes
-                            : is_unknown                                        ? 0
-                                                                                : get_booked_size(job, task, output);
+      const int64_t bytes =
+          is_hinted && job.graph->get_output_count(task) == 1 ? task_bytes : get_booked_size(job, task, output);
       add_interval(first_rank, last_rank, bytes);
       scratch_bytes -= bytes;
     }
@@ -305,10 +299,9 @@ int64_t estimate_single_copy_peak(const Job& job, bool is_whole_job) {
   return std::ranges::max(changes);
 }
 
-void book_output_copies(State& state, Job& job, bool has_output_copies) {
-  if (job.booking.has_output_copies == has_output_copies) return;
+void inherit_mirroring(State& state, Job& job) {
   book_job(state, job, -1);
-  job.booking.has_output_copies = has_output_copies;
+  state.change_totals(job).set_mirrors_outputs(true);
   build_profile(job);
   book_job(state, job, 1);
 }
@@ -349,7 +342,7 @@ void derive_booking(Job& job) {
 void book_job(State& state, Job& job, int sign) {
   AdmissionState& admission = state.admission;
   admission.held_bytes += sign * job.booking.held_bytes;
-  admission.output_copy_bytes += sign * job.booking.output_copy_bytes;
+  admission.second_copy_bytes += sign * job.booking.second_copy_bytes;
   admission.future_bytes += sign * job.booking.future_bytes;
   if (!std::exchange(job.booking.is_dirty, true)) admission.dirty_jobs.push_back(job.get_id());
 }
@@ -425,10 +418,11 @@ bool is_booking_consistent(const Job& job) {
                   .plan = job.plan,
                   .tasks = job.tasks,
                   .objects = job.objects,
+                  .totals = job.totals,
                   .booking = job.booking};
   const auto summarize = [&] {
     DiskBooking& booking = expected.booking;
-    return std::tuple(booking.held_bytes, booking.output_copy_bytes, booking.future_bytes, booking.estimated_bytes,
+    return std::tuple(booking.held_bytes, booking.second_copy_bytes, booking.future_bytes, booking.estimated_bytes,
                       booking.in_order_bytes, booking.front_rank, booking.profile.get_peak(2 * job.tasks.size()));
   };
   const auto summary = summarize();

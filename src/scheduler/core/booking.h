@@ -22,8 +22,10 @@ void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_
 // Books the jobs again whose estimates have changed, as often as a small share of the CPU time allows. A large job
 // takes several calls.
 void rebuild_profiles(State& state);
-// Sets DiskBooking::has_output_copies, and books the job again. Linear in the job.
-void book_output_copies(State& state, Job& job, bool has_output_copies);
+// Makes every referenced object of `job` require protection, as in the held job of release 0.5.0 or an earlier one that
+// it takes over. That job may have deleted the outputs of rerun=never from which they were made. Linear in the job.
+void inherit_mirroring(State& state, Job& job);
+
 // Chooses the serial order again in the background, if the size of another class has become known.
 void revise_order(State& state, Job& job);
 // Whether booking everything again would give the same sums. Linear in the job; for tests.
@@ -35,11 +37,11 @@ inline uint64_t get_sandbox_bytes(const ObjectRow& input, bool copies_inputs) {
 }
 // Returns the bytes that `task` has booked for its outputs and scratch files. They are 0 if nothing is known.
 int64_t get_booked_bytes(const Job& job, TaskIndex task);
-// Returns the part of `booked_bytes`, which are outputs of `task`, that DiskBooking::has_output_copies adds.
-int64_t get_output_copy_bytes(const Job& job, TaskIndex task, int64_t booked_bytes);
-// Returns the peak of the rest of the serial order with one copy of each object, if none stays for reruns. With
-// `is_whole_job`, the tasks that have run count too, and sizes that are only estimated do not. Linear in the job.
-int64_t estimate_single_copy_peak(const Job& job, bool is_whole_job = false);
+// Returns the part of `booked_bytes`, which are outputs of `task`, that is for their second copies.
+int64_t get_second_copy_bytes(const Job& job, TaskIndex task, int64_t booked_bytes);
+// Returns the peak of the rest of the serial order with one copy of each object, if none stays for reruns. That is a
+// lower bound of the space that the job needs. Linear in the job.
+int64_t estimate_single_copy_peak(const Job& job);
 // Returns a likely upper bound of those bytes, if `task` has a hint or its class has a sample.
 std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task);
 // Returns the size of `object` if it was ever put, or else the mean of its class, if there is one.

@@ -5,7 +5,6 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
-#include "scheduler/core/third_copies.h"
 
 namespace handoff {
 namespace {
@@ -111,29 +110,21 @@ bool Commands::evict_replica(Key object, WorkerIndex worker_index) {
     return false;
   }
   const std::optional<EvictionCost> cost = get_eviction_cost(state_, job, get_index(object), *worker);
-  if (!cost || *cost > EvictionCost::kKeptIrreplaceableLastCopy) return false;
+  if (!cost || *cost > EvictionCost::kKeptLastCopy) return false;
   if (job.objects[get_index(object)].reference_count == 0 && is_kept_for_takeover(job, get_index(object)) &&
       is_half_empty(*worker))
     return false;
   if (!state_.stall.evicted_replicas.emplace(object, worker_index).second) return false;
-  handoff::evict_replica(state_, job, get_index(object), *worker, *cost);
+  handoff::evict_replica(state_, job, get_index(object), *worker);
   return true;
-}
-
-bool Commands::evict_third_copies(Key task, WorkerIndex worker_index, uint64_t min_free_bytes,
-                                  uint64_t max_free_bytes) {
-  const Job* job = find_task_job(task);
-  WorkerEntry* worker = find_worker(worker_index);
-  if (job == nullptr || worker == nullptr || is_paused()) return false;
-  return handoff::evict_third_copies(state_, *worker, min_free_bytes, max_free_bytes, task);
 }
 
 bool Commands::move_replica(Key object, WorkerIndex worker) {
   Job* job = find_object_job(object);
-  if (job == nullptr || is_paused()) return false;
+  if (job == nullptr || find_worker(worker) == nullptr || is_paused()) return false;
   const Object& entry = job->objects[get_index(object)];
   return entry.present_count > 0 && entry.is_needed() && !state_.stall.moved_replicas.contains({object, worker}) &&
-         add_durable_copy(state_, *job, get_index(object), worker, EvictionCost::kSpareCopy) &&
+         add_durable_copy(state_, *job, get_index(object), worker, EvictionCost::kNone) &&
          state_.stall.moved_replicas.emplace(object, worker).second;
 }
 

@@ -22,7 +22,7 @@ class Commands {
 
   CoreView get_view() const { return CoreView(state_); }
   // While the core moves objects to resolve a stall, it refuses every command that takes or frees disk space.
-  bool is_paused() const { return state_.stall.is_making_space; }
+  bool is_paused() const { return state_.stall.is_making_space && !state_.stall.is_concurrent; }
 
   // Starts an attempt on a worker that has the task's inputs.
   Refusal assign_task(Key task, WorkerIndex worker);
@@ -35,8 +35,6 @@ class Commands {
   bool start_probe(WorkerIndex worker, WorkerIndex source, uint64_t size_bytes, TimeUs max_duration_us);
   // Deletes a replica, complete or not. This and the next succeed once per replica between two starts of attempts.
   bool evict_replica(Key object, WorkerIndex worker);
-  // Frees between `min_free_bytes` and `max_free_bytes` for `task`, as third_copies.h describes.
-  bool evict_third_copies(Key task, WorkerIndex worker, uint64_t min_free_bytes, uint64_t max_free_bytes);
   // Works towards a further durable copy of a stored object, after which the one on `worker` may be evicted.
   bool move_replica(Key object, WorkerIndex worker);
 

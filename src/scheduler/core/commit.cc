@@ -8,6 +8,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
@@ -48,6 +49,7 @@ void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex 
   if (row.has_committed() && !keeps_commit && !row.is_stale) {
     const std::string cause = fmt::format("input {} changed in a rerun", job.graph->get_object_name(input));
     row.is_stale = true;
+    // Only the journal of release 0.5.0 or an earlier one can have a finished task with rerun=never below a stale one.
     if (row.state == TaskState::kFailed || !job.can_rerun(consumer)) {
       fail_task(state, job, consumer, row,
                 cause + (job.can_rerun(consumer) ? ", and the task had failed" : ", and the task has rerun=never"));
@@ -81,43 +83,23 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
   return rows;
 }
 
-// Whether rolling back the committed readers of `logs` could fail a started task with rerun=never. A task that reruns
-// may need a rerun of each producer of its inputs. That can roll back more consumers, unless it has rerun=equivalent.
-bool may_roll_back_never_task(const Job& job, const std::vector<ObjectIndex>& logs) {
-  using Rerun = std::pair<TaskIndex, bool>;  // The task, and whether its consumers may be rolled back.
-  absl::flat_hash_set<Rerun> reruns;
-  std::vector<Rerun> stack;
-  const auto add_rerun = [&](TaskIndex task, bool rolls_back_consumers) {
-    if (reruns.emplace(task, rolls_back_consumers).second) stack.emplace_back(task, rolls_back_consumers);
-  };
-  for (const ObjectIndex log : logs) {
-    for (const TaskIndex reader : job.graph->get_consumers(log)) {
-      if (job.get_row(reader).has_committed() && !job.get_row(reader).is_stale) add_rerun(reader, true);
+// Returns a finished task with rerun=never that has read any of `outputs`, or something that descends from them.
+std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs) {
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  while (job.booking.has_never_task && !outputs.empty()) {
+    const ObjectIndex output = outputs.back();
+    outputs.pop_back();
+    for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+      if (!job.get_row(consumer).has_committed() || !visited_tasks.insert(consumer).second) continue;
+      if (!job.can_rerun(consumer)) return consumer;
+      std::ranges::copy(job.get_outputs(consumer), std::back_inserter(outputs));
     }
   }
-  const absl::flat_hash_set<Rerun> reader_reruns = reruns;
-  while (!stack.empty()) {
-    const auto [task, rolls_back_consumers] = stack.back();
-    stack.pop_back();
-    if (!job.can_rerun(task)) return true;
-    for (const ObjectIndex input : job.graph->get_inputs(task)) {
-      const TaskIndex producer = job.graph->get_producer(input);
-      // The outputs that are being committed stay for the readers of `logs`.
-      if (producer == job.graph->get_producer(logs.front()) && reader_reruns.contains(Rerun{task, true})) continue;
-      if (!job.is_upload(producer) && job.can_rerun(producer))
-        add_rerun(producer, job.graph->get_settings(producer).rerun != RerunMode::kEquivalent);
-    }
-    if (!rolls_back_consumers) continue;
-    for (const ObjectIndex output : job.get_outputs(task)) {
-      for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-        if (job.get_row(consumer).attempt_count > 0) add_rerun(consumer, true);
-      }
-    }
-  }
-  return false;
+  return std::nullopt;
 }
 
-// Returns the logs among `changed_outputs` whose readers rerun even if `task` has rerun=equivalent.
+// Returns the logs among `changed_outputs` whose readers rerun even if `task` has rerun=equivalent. Only a job of
+// release 0.5.0 or an earlier one can have such readers.
 std::vector<ObjectIndex> find_logs_to_roll_back(const Job& job, TaskIndex task,
                                                 const std::vector<ObjectIndex>& changed_outputs) {
   if (!job.journaled.takeover.reruns_log_readers()) return {};
@@ -126,7 +108,7 @@ std::vector<ObjectIndex> find_logs_to_roll_back(const Job& job, TaskIndex task,
   std::ranges::copy_if(changed_outputs, std::back_inserter(logs), [&](ObjectIndex output) {
     return output >= first_log && !job.graph->get_consumers(output).empty();
   });
-  if (may_roll_back_never_task(job, logs)) return {};
+  if (find_never_descendant(job, logs)) return {};
   return logs;
 }
 
@@ -142,7 +124,7 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
     add_replica(state, job, output, worker, attempt, is_syncing ? ReplicaState::kSyncing : ReplicaState::kDurable);
     if (is_syncing) state.notify_change({Change::kObjectAvailable, key});
   }
-  if (!job.can_recompute(output) || job.replicates_outputs() || !worker.keeps_replicas())
+  if (requires_protection(job, output) || !worker.keeps_replicas())
     state.worklists.underreplicated_objects.push_back(key);
   if (worker.is_silent) state.worklists.lost_objects.push_back(key);  // A deferred report commits there.
   if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);
@@ -241,17 +223,32 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 
 bool is_saved(State& state, const Job& job, ObjectIndex output) {
   const Object& entry = job.objects[output];
-  if (!job.can_rerun(job.graph->get_producer(output))) {
-    return job.uploads.unavailable.contains(output) || !needs_durable_copies(state, job, output) ||
-           (has_required_copies(state, job, output) && !awaits_second_holder(state, job, output));
-  }
-  return entry.reference_count == 0 || std::ranges::any_of(entry.holders, [&](WorkerIndex holder) {
-           return state.get_worker(holder).get_replica_state(job.get_key(output)) == ReplicaState::kDurable;
-         });
+  if (job.can_rerun(job.graph->get_producer(output)))
+    return entry.reference_count == 0 || entry.durable_count > 0 || job.is_stored_durably(output);
+  if (job.uploads.unavailable.contains(output) || (!entry.is_needed() && !requires_protection(job, output)))
+    return true;
+  const Protection protection = collect_safe_copies(state, job, output).get_protection();
+  if (job.is_never_output(output)) return protection.covers(get_required_protection(state, job));
+  // The user has the original of an upload, so it waits only for a copy that is about to be made.
+  const auto may_have_space = [&](const WorkerEntry& worker) {
+    return !worker.attempts.empty() || worker.replicas.contains(job.get_key(output)) ||
+           worker.get_free_bytes() >= job.get_size(output) ||
+           std::cmp_greater_equal(count_obtainable_bytes(state, worker, EvictionCost::kNone, {}), job.get_size(output));
+  };
+  return protection.has_copy() && !may_gain_copy(state, job, output, may_have_space);
 }
 
 void finish_saving(State& state, Job& job, TaskIndex task) {
   if (job.get_row(task).state != TaskState::kSaving) return;
+  // The commit of rerun=never is final, so it waits for the outcome of a rollback that may still reach its inputs.
+  if (!job.can_rerun(task) && job.counts.stale_task_count > 0 && has_outdated_producer(job, task)) {
+    const auto has_failed_rollback = [&](ObjectIndex input) {
+      const TaskRow& row = job.get_row(job.graph->get_producer(input));
+      return row.is_stale && row.state == TaskState::kFailed;
+    };
+    if (std::ranges::any_of(job.get_inputs(task), has_failed_rollback)) discard_unsaved_outputs(state, job, task);
+    return;
+  }
   // Outputs are saved roughly in order, so starting with the last one keeps the total time linear.
   for (const ObjectIndex output : job.get_outputs(task) | std::views::reverse) {
     if (!is_saved(state, job, output)) return;
@@ -262,15 +259,22 @@ void finish_saving(State& state, Job& job, TaskIndex task) {
 void mark_saved(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.get_row(task);
   row.state = TaskState::kDone;
-  const auto has_single_copy = [&](ObjectIndex output) {
-    return job.is_never_output(output) && needs_durable_copies(state, job, output) && !job.is_stored_durably(output) &&
-           count_durable_copies(state, job, output, [](const WorkerEntry&) { return true; }) < 2;
-  };
-  if (state.live_workers.size() > 1 && std::ranges::any_of(job.get_outputs(task), has_single_copy))
-    add_job_event(state, job, "single_copy", task, "its outputs have one copy until another worker can take a second");
   job.tasks[task].has_stale_ancestor = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);
   update_task(state, job, task, row, job.is_upload(task) ? copy_output_rows(job, task) : std::vector<ObjectRow>());
   if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);
+}
+
+std::optional<TaskIndex> find_contradicted_task(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
+  const TaskRow& row = job.get_row(task);
+  if (!row.has_committed() || (job.graph->get_settings(task).rerun == RerunMode::kEquivalent && !row.is_stale))
+    return std::nullopt;
+  std::vector<ObjectIndex> changed_outputs;
+  ObjectIndex output = job.graph->get_first_output(task);
+  for (const pb::ObjectContent& content : report.outputs()) {
+    if (from_proto(content) != job.get_object_row(output).get_content()) changed_outputs.push_back(output);
+    ++output;
+  }
+  return find_never_descendant(job, std::move(changed_outputs));
 }
 
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {

@@ -11,6 +11,9 @@ void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns);
 void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report);
 // Whether `report`, which has every output, differs from the task's committed attempt.
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
+// Returns a finished task with rerun=never that the commit of `report` would roll back. Such a report is rejected.
+std::optional<TaskIndex> find_contradicted_task(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
+
 // Whether `output` has the copies that its task waits for in state kSaving.
 bool is_saved(State& state, const Job& job, ObjectIndex output);
 // Ends the state kSaving of `task` once its needed outputs have their durable copies.

@@ -13,11 +13,11 @@
 #include "scheduler/core/invariants.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/journal_conflicts.h"
-#include "scheduler/core/mirroring.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/sessions.h"
+#include "scheduler/core/shortage.h"
 #include "scheduler/core/stall.h"
 #include "scheduler/core/storage_orders.h"
 #include "scheduler/core/store_cleanup.h"
@@ -57,7 +57,6 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
         worker.health.has_failed_self_probe = probe.received_bytes() == 0;
         return;
       }
-      record_peer_probe(state, probe.source(), probe.received_bytes());
       return state.notify_change({Change::kProbeFinished, 0, worker.index, probe.source(), probe.received_bytes(),
                                   static_cast<TimeUs>(probe.duration_us())});
     }
@@ -149,6 +148,7 @@ void Core::handle_tick() {
 void Core::handle_slow_tick() {
   Worklists& lists = state_.worklists;
   measure_pool(state_);
+  record_largest_disks(state_);
   for (const Key key : std::vector(state_.saving_tasks.begin(), state_.saving_tasks.end())) {
     finish_saving(state_, state_.get_job(key), get_index(key));
   }
@@ -209,7 +209,7 @@ bool Core::can_submit_job(const std::string& token, const Job& job) const {
          (is_verified && job.graph->get_held_job_token().empty());
 }
 
-bool Core::awaits_held_copies(const Job& job) const { return handoff::awaits_held_copies(state_, job); }
+HeldCopyWait Core::check_held_copies(const Job& job) const { return handoff::check_held_copies(state_, job); }
 
 void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects().released_graphs.push_back(token); }
 
@@ -277,9 +277,6 @@ absl::btree_set<JobId> Core::finish_turn() {
   end_completed_jobs(state_, changed_jobs);
   send_store_deletes(state_);
   rebuild_profiles(state_);
-  for (const JobId id : changed_jobs) {
-    if (Job* job = state_.find_live_job(id)) review_output_copies(state_, *job);
-  }
   if (state_.admission.dirty_jobs.size() > 2 * state_.live_jobs.size()) get_started_jobs(state_);
   notify_policy();
   turn_result_ = policy_->take_turn(std::exchange(has_ticked_, false));

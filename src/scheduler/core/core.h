@@ -5,6 +5,7 @@
 
 #include "protocol/client.pb.h"
 #include "scheduler/core/policy.h"
+#include "scheduler/core/takeover.h"
 
 namespace handoff {
 
@@ -31,7 +32,7 @@ class Core {
   // After a failover only a takeover waits, because it would see no holders.
   bool can_submit_job(const std::string& token, const Job& job) const;
   // Whether `job` would take over from a held job that may yet restore a second copy. Linear in the held job.
-  bool awaits_held_copies(const Job& job) const;
+  HeldCopyWait check_held_copies(const Job& job) const;
   // Requires can_submit_job.
   absl::StatusOr<JobId> submit_job(const std::string& token, std::shared_ptr<Job> job);
   void abandon_submit(const std::string& token);

@@ -41,95 +41,26 @@ void evict_redundant_copy(State& state, Job& job, ObjectIndex result) {
   for (const WorkerIndex index : job.objects[result].holders) {
     WorkerEntry& holder = state.get_worker(index);
     if (holder.can_serve() && get_eviction_cost(state, job, result, holder) == EvictionCost::kNone)
-      return evict_replica(state, job, result, holder, EvictionCost::kNone);
+      return evict_replica(state, job, result, holder);
   }
 }
 
-// Whether the job's first open task waits for a worker that it fits. With an open upload, the exit of the client would
-// stop the job.
-bool waits_for_fitting_worker(const State& state, Job& job) {
-  if (job.counts.open_task_count == 0 || job.counts.open_upload_count > 0) return false;
-  const TaskIndex front = get_front_task(job);
-  return job.tasks[front].is_ready && !fits_any_worker(state, job, front);
-}
-
-// Whether no task of the job will run before a result is delivered or a worker joins.
-bool awaits_only_deliveries(State& state, Job& job) {
-  const auto is_idle = [&](WorkerIndex index) { return state.get_worker(index).attempts.empty(); };
-  if (job.assigned_cpus > 0) return false;
-  return job.counts.open_task_count == 0 || job.is_stopped || waits_for_fitting_worker(state, job) ||
-         (std::ranges::all_of(state.live_workers, is_idle) && waits_for_space(state, job));
-}
-
-// Returns whether a peer has just read from the holder of `result`. Otherwise `target` is asked to.
-bool confirm_holder_serves(State& state, Job& job, ObjectIndex result, WorkerEntry& target) {
-  const WorkerEntry* source = choose_source(state, job, result, target);
-  if (source == nullptr) return false;
-  const TimeUs served_at = source->health.last_served_at;
-  // The collector's next report may take several of its timeouts.
-  const TimeUs max_age_us = state.options.lease_us + 20 * kSecond;
-  if (served_at > source->health.last_failed_to_serve_at && state.now - served_at < max_age_us) return true;
-  if (state.now >= job.next_holder_probe_at) {
-    job.next_holder_probe_at = state.now + state.options.lease_us;
-    send_reachability_probe(state, target, *source);
-  }
-  return false;
-}
-
-// As for a task in a stall, the job's second copies of input files and for mirroring yield their space to the result.
-// Returns the worker that now has the space, or null.
-WorkerEntry* evict_second_copies(State& state, Job& job, ObjectIndex result) {
-  const uint64_t size_bytes = job.get_size(result);
-  for (const WorkerIndex index : state.live_workers) {
-    WorkerEntry& worker = state.get_worker(index);
-    if (!state.is_usable(worker) || worker.health.push_failed_until > state.now ||
-        worker.replicas.contains(job.get_key(result)))
-      continue;
-    std::vector<Key> kept_keys = worker.list_replicas();
-    std::erase_if(kept_keys, [&](Key key) {
-      return get_job_id(key) == job.get_id() &&
-             get_eviction_cost(state, job, get_index(key), worker) != EvictionCost::kKeptIrreplaceableLastCopy;
-    });
-    const bool was_short_of_space = std::exchange(job.is_short_of_space, true);
-    const int64_t obtainable_bytes = count_obtainable_bytes(state, worker, EvictionCost::kFileCopy, kept_keys);
-    job.is_short_of_space = was_short_of_space;
-    if (std::cmp_less(obtainable_bytes, size_bytes) || !confirm_holder_serves(state, job, result, worker)) continue;
-    allow_required_evictions(state, job);
-    if (make_space(state, worker, size_bytes, EvictionCost::kFileCopy, kept_keys)) return &worker;
-  }
-  return nullptr;
-}
-
-// Whether `task`, or a task that must first recompute a lost input of it, fits no worker. Skips and extends
-// `visited_tasks`.
-bool is_rerun_blocked(const State& state, const Job& job, TaskIndex task,
-                      absl::flat_hash_set<TaskIndex>& visited_tasks) {
-  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
-    const TaskIndex current_task = stack.back();
-    stack.pop_back();
-    if (!visited_tasks.insert(current_task).second) continue;
-    if (!fits_any_worker(state, job, current_task)) return true;
-    for (const ObjectIndex input : job.get_inputs(current_task)) {
-      if (job.is_lost(input)) stack.push_back(job.graph->get_producer(input));
-    }
-  }
-  return false;
-}
-
-// Returns an excluded worker that has computed a lost result whose rerun fits no other worker, or null.
+// Returns an excluded worker that has computed a lost result of a job that cannot go on, or null.
 WorkerEntry* find_excluded_producer(const State& state, Job& job) {
   const auto is_excluded = [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     return worker.is_unreachable() && !has_stuck_cleanup(worker);
   };
-  if (std::ranges::none_of(state.live_workers, is_excluded) || !waits_for_fitting_worker(state, job)) return nullptr;
+  if (job.counts.open_task_count == 0 || std::ranges::none_of(state.live_workers, is_excluded)) return nullptr;
+  const TaskIndex front = get_front_task(job);
+  const bool lacks_worker = job.tasks[front].is_ready && !fits_any_worker(state, job, front);
+  if (!lacks_worker && job.stall.note.empty()) return nullptr;
   const auto is_lost_result = [&](ObjectIndex output) { return job.is_pending_result(output) && job.is_lost(output); };
-  absl::flat_hash_set<TaskIndex> visited_tasks;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     const TaskRow& row = job.get_row(task);
     const WorkerIndex index = row.committed_worker != kNone ? row.committed_worker : row.worker;
     if (row.has_committed() && index < state.workers.size() && is_excluded(index) &&
-        std::ranges::any_of(job.get_outputs(task), is_lost_result) && is_rerun_blocked(state, job, task, visited_tasks))
+        std::ranges::any_of(job.get_outputs(task), is_lost_result))
       return &state.get_worker(index);
   }
   return nullptr;
@@ -182,9 +113,6 @@ void handle_failed_download(State& state, Job& job, const pb::FailedDownload& fa
   }
   if (has_untried_holder) return;
   if (target == nullptr) target = choose_target_for_client(state, job, result);
-  if (target == nullptr && is_streak_active(state, job.delivery_failures) && state.activity_count == 0 &&
-      state.now - job.delivery_failures.first_at >= 3 * state.options.lease_us)
-    target = evict_second_copies(state, job, result);
   if (target == nullptr) return;
   if (entry.present_count >= kMaxResultCopyCount) evict_redundant_copy(state, job, result);
   const WorkerEntry* source = choose_source(state, job, result, *target);
@@ -208,16 +136,11 @@ void confirm_deliveries(State& state, Job& job, const pb::CollectRequest& reques
     job.delivery_failures = {};
   }
   if (!request.failed().empty() && is_current_result(job, request.failed(0).id())) {
-    if (awaits_only_deliveries(state, job) &&
-        !may_gain_space_for_client(state, job.get_size(request.failed(0).id().object()))) {
-      // The collector reports only after each holder's timeout, which is no gap in the streak.
-      constexpr TimeUs kHolderTimeoutUs = 5 * kSecond;
-      TimeUs& last_at = job.delivery_failures.last_at;
-      if (last_at != 0) last_at += std::max(request.failed(0).addresses_size() - 1, 0) * kHolderTimeoutUs;
-      extend_failure_streak(state, job.delivery_failures);
-    } else {
-      job.delivery_failures = {};
-    }
+    // The collector reports only after each holder's timeout, which is no gap in the streak.
+    constexpr TimeUs kHolderTimeoutUs = 5 * kSecond;
+    TimeUs& last_at = job.delivery_failures.last_at;
+    if (last_at != 0) last_at += std::max(request.failed(0).addresses_size() - 1, 0) * kHolderTimeoutUs;
+    extend_failure_streak(state, job.delivery_failures);
   }
   for (const pb::FailedDownload& failure : request.failed()) {
     if (is_current_result(job, failure.id())) handle_failed_download(state, job, failure);
@@ -233,9 +156,9 @@ void confirm_deliveries(State& state, Job& job, const pb::CollectRequest& reques
 std::string take_delivery_error(State& state, Job& job, const pb::CollectRequest& request) {
   const TimeUs timeout_us = get_client_transfer_timeout(state);
   FailureStreak& failures = job.delivery_failures;
-  if (job.assigned_cpus > 0) return "";
-  WorkerEntry* holder = job.collectable_results.empty() ? find_excluded_holder(state, job) : nullptr;
-  if (holder != nullptr && awaits_only_deliveries(state, job)) {
+  WorkerEntry* holder =
+      job.collectable_results.empty() && job.assigned_cpus == 0 ? find_excluded_holder(state, job) : nullptr;
+  if (holder != nullptr) {
     extend_failure_streak(state, failures);
     // The port may have been opened since, so the collector gets a turn before its timeout.
     holder->health.excluded_until = std::min(holder->health.excluded_until, state.now + timeout_us / 2);
@@ -247,7 +170,12 @@ std::string take_delivery_error(State& state, Job& job, const pb::CollectRequest
   if (holder == nullptr && (request.failed().empty() || may_succeed_elsewhere(request.failed(0)))) return "";
   failures = {};
   if (holder == nullptr) holder = find_failing_holder(state, job);
-  if (holder == nullptr || !awaits_only_deliveries(state, job)) return "";
+  if (holder == nullptr) return "";
+  // The exit of a client that has yet to upload input files stops the job, which must then be held.
+  if (job.counts.open_upload_count > job.counts.open_kept_result_count) {
+    state.change_totals(job).set_has_blocked_upload(true);
+    record_changed_totals(state);
+  }
   return fmt::format(
       "downloads from worker {} at {} have failed for {}, and no worker that this client reaches can take or recompute "
       "its results. The job keeps them. Open that port to the client, or add a worker with free disk space",

@@ -153,13 +153,17 @@ void record_environment(State& state, Job& job, const WorkerEntry& worker) {
   });
 }
 
-void fail_unreproduced_task(State& state, Job& job, TaskIndex task) {
+void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optional<TaskIndex> never_descendant) {
   state.change_totals(job).add_unreproduced_fingerprints(job.graph->get_fingerprint(task));
+  const std::string difference =
+      never_descendant ? fmt::format(
+                             "its rerun wrote other bytes than those from which task {}, which has rerun=never, "
+                             "was computed. Run with --resume to run both tasks again",
+                             job.graph->get_task_name(*never_descendant))
+                       : "its outputs differ from those that the results kept by --resume were made from. Run with "
+                         "--resume again to recompute those results";
   fail_task(state, job, task, job.journaled.tasks[task],
-            "its outputs differ from those that the results kept by --resume were made from. Run with --resume again "
-            "to recompute those results, or set rerun=equivalent if the difference does not matter");
-  // The command has succeeded, so a result without these outputs would lack data that the next resume provides.
-  fail_pending_descendants(state, job, task);
+            difference + ", or set rerun=equivalent if the difference does not matter");
 }
 
 void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply) {

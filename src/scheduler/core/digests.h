@@ -13,7 +13,8 @@ bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFi
 void record_environment(State& state, Job& job, const WorkerEntry& worker);
 
 // Fails `task` without a retry, and lists its fingerprint in the job's status for the collector.
-void fail_unreproduced_task(State& state, Job& job, TaskIndex task);
+// With a `never_descendant`, the cause is that of find_contradicted_task instead.
+void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optional<TaskIndex> never_descendant);
 
 // Adds the digests of the producers of `reply->locations()` and of their ancestors, unless `connection` has them.
 // If they exceed one reply, removes the locations, which a later request lists again.

@@ -29,7 +29,7 @@ void handle_new_copy(State& state, Job& job, ObjectIndex object, const WorkerEnt
   // The usual cache copy has a durable source, and its object needs nothing more.
   const WorkerEntry& first_holder = state.get_worker(job.objects[object].holders.front());
   const bool is_replicated = job.can_recompute(object) && !job.storage.writes.contains({StorageKind::kCopy, object}) &&
-                             !job.replicates_outputs() && state.is_safe_holder(first_holder) &&
+                             !requires_protection(job, object) && state.is_safe_holder(first_holder) &&
                              first_holder.get_replica_state(key) == ReplicaState::kDurable;
   if (!is_replicated) state.worklists.underreplicated_objects.push_back(key);
   if (worker.get_replica_state(key) != ReplicaState::kDurable) return;

@@ -15,26 +15,30 @@ namespace {
 // What the departure of a worker would do to the object of one of its replicas, in ascending order of harm.
 enum class DepartureEffect : uint8_t {
   kNone,
-  kSingleCopy,   // An irreplaceable object keeps one copy, and no peer can take a second.
-  kMissingCopy,  // The object needs another copy first, or something reads this one.
+  kUnprotectedUpload,  // An uploaded file loses its protection, and no peer can restore it.
+  kUnprotectedOutput,  // So does an output.
+  kMissingCopy,        // The object needs another copy first, or something reads this one.
 };
 
 DepartureEffect get_departure_effect(const State& state, Key key, const WorkerEntry& worker) {
   const Job& job = state.get_job(key);
   const ObjectIndex object = get_index(key);
-  if (!can_drop_replica(state, job, object, worker)) return DepartureEffect::kMissingCopy;
-  if (!is_retained(job, object)) return DepartureEffect::kNone;
-  const ReplicaState replica_state = worker.get_replica_state(key);
-  const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
-  if (safe_count == 0 && replica_state != ReplicaState::kIncoming) return DepartureEffect::kMissingCopy;
-  if (safe_count >= get_target_copy_count(state, job, object) || !is_irreplaceable(job, object))
-    return DepartureEffect::kNone;
-  if (replica_state == ReplicaState::kIncoming) {
-    return worker.downloads.at(key).source == kNone ? DepartureEffect::kNone : DepartureEffect::kMissingCopy;
+  const bool has_other_copy = collect_safe_copies(state, job, object, worker.index).get_protection().has_copy();
+  if (can_drop_replica(state, job, object, worker)) {
+    const bool is_last_copy = !has_other_copy && worker.has_present_replica(key) && is_retained(job, object);
+    return is_last_copy ? DepartureEffect::kMissingCopy : DepartureEffect::kNone;
   }
-  return replica_state == ReplicaState::kSyncing || has_free_copy_target(state, job, object)
-             ? DepartureEffect::kMissingCopy
-             : DepartureEffect::kSingleCopy;
+  // A peer that is full may gain space while the job runs.
+  const auto may_have_space = [&](const WorkerEntry& peer) {
+    return peer.index != worker.index &&
+           (!job.is_held() || peer.replicas.contains(key) || peer.get_free_bytes() >= job.get_size(object));
+  };
+  if (!has_other_copy || job.has_store() || !worker.record.is_draining() ||
+      worker.get_replica_state(key) == ReplicaState::kSyncing || is_replica_in_use(state, job, object, worker) ||
+      may_gain_copy(state, job, object, may_have_space))
+    return DepartureEffect::kMissingCopy;
+  return job.is_upload(job.graph->get_producer(object)) ? DepartureEffect::kUnprotectedUpload
+                                                        : DepartureEffect::kUnprotectedOutput;
 }
 
 DepartureEffect get_worst_departure_effect(const State& state, const WorkerEntry& worker) {
@@ -56,8 +60,8 @@ void queue_replicas(State& state, const WorkerEntry& worker) {
   std::vector<std::tuple<bool, bool, Key>> order;
   for (const auto& [key, replica] : worker.replicas) {
     const Job& job = state.get_job(key);
-    order.emplace_back(count_safe_copies(state, job, get_index(key), worker.index) > 0,
-                       !is_irreplaceable(job, get_index(key)), key);
+    order.emplace_back(collect_safe_copies(state, job, get_index(key), worker.index).get_protection().has_copy(),
+                       !requires_protection(job, get_index(key)), key);
   }
   std::ranges::sort(order);
   std::ranges::copy(order | std::views::elements<2>, std::back_inserter(state.worklists.underreplicated_objects));
@@ -68,7 +72,7 @@ void queue_replicas(State& state, const WorkerEntry& worker) {
 bool verify_remaining_copies(State& state, const WorkerEntry& worker) {
   bool is_complete = true;
   for (const Key key : worker.list_replicas()) {
-    if (get_departure_effect(state, key, worker) != DepartureEffect::kSingleCopy) continue;
+    if (get_departure_effect(state, key, worker) == DepartureEffect::kNone) continue;
     for (const WorkerIndex index : state.get_job(key).objects[get_index(key)].holders) {
       WorkerEntry& holder = state.get_worker(index);
       if (!state.is_safe_holder(holder) || holder.get_replica_state(key) != ReplicaState::kDurable) continue;
@@ -109,8 +113,11 @@ void check_drain(State& state, WorkerEntry& worker) {
     if (worker.outgoing.transfer_count == 0) queue_replicas(state, worker);
     return;
   }
-  const bool keeps_replicas = effect == DepartureEffect::kSingleCopy && worker.is_restart_expected();
-  if (keeps_replicas || verify_remaining_copies(state, worker)) shut_down_worker(state, worker, keeps_replicas);
+  // No copy of a protected output is deleted. A worker that does not have to exit keeps serving it.
+  if (effect == DepartureEffect::kUnprotectedOutput && !worker.is_stopping()) return;
+  if (effect != DepartureEffect::kNone && worker.is_restart_expected()) return shut_down_worker(state, worker, true);
+  if (verify_remaining_copies(state, worker))
+    shut_down_worker(state, worker, effect == DepartureEffect::kUnprotectedOutput);
 }
 
 // A worker past its --idle-timeout stays active while its replicas are copied, so it can still take those of a peer.

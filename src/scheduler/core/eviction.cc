@@ -2,7 +2,6 @@
 
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
-#include "scheduler/core/third_copies.h"
 
 namespace handoff {
 namespace {
@@ -13,36 +12,15 @@ struct Victim {
   Key key;
 };
 
-// Requires that can_drop_replica holds.
-EvictionCost get_optional_copy_cost(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  if (!worker.has_present_replica(job.get_key(object)) || !is_retained(job, object)) return EvictionCost::kNone;
-  if (needs_second_machine(job, object) && spans_two_machines(state, job, object) &&
-      !spans_two_machines(state, job, object, worker.index)) {
-    return job.objects[object].reference_count > 0 && !is_irreplaceable(job, object)
-               ? EvictionCost::kReplaceableSpareCopy
-               : EvictionCost::kSpareCopy;
-  }
-  if (job.objects[object].reference_count > 0) return EvictionCost::kNone;
-  const bool is_replaceable = !is_irreplaceable(job, object);
-  const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
-  if (safe_count >= (is_replaceable ? 1 : 2)) return EvictionCost::kNone;
-  if (safe_count == 1 || !is_kept_for_takeover(job, object)) return EvictionCost::kSpareCopy;
-  return is_replaceable ? EvictionCost::kKeptLastCopy : EvictionCost::kKeptIrreplaceableLastCopy;
-}
-
-std::optional<EvictionCost> get_required_copy_cost(const State& state, const Job& job, ObjectIndex object,
-                                                   const WorkerEntry& worker) {
-  if (!can_release_copy(state, job, object) || is_replica_in_use(state, job, object, worker)) return std::nullopt;
-  if (count_safe_copies(state, job, object, worker.index) > 0) {
-    if (job.can_recompute(object)) return EvictionCost::kMirrorCopy;
-    return job.is_never_output(object) ? EvictionCost::kNeverOutputCopy : EvictionCost::kFileCopy;
-  }
-  if (job.objects[object].reference_count > 0 || state.may_have_unprocessed_loss() ||
-      is_pinned_for_rollback(job, object) || is_reserved_for_rollback(state, job, object) ||
-      (!job.space_wait.risks_rollback_inputs && may_be_rollback_input(job, object))) {
-    return std::nullopt;
-  }
-  return EvictionCost::kRerunInput;
+// Whether the replica is the only one of an undelivered result that the collector has not failed to download.
+bool is_only_reachable_result(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  const auto is_reachable = [&](const WorkerEntry& holder) {
+    return holder.health.push_failed_until <= state.now && holder.has_present_replica(job.get_key(object));
+  };
+  return job.is_pending_result(object) && job.objects[object].is_available && !job.has_stored_copy(object) &&
+         is_reachable(worker) && std::ranges::none_of(job.objects[object].holders, [&](WorkerIndex index) {
+           return index != worker.index && is_reachable(state.get_worker(index));
+         });
 }
 
 // Returns the cheapest first, and of those the largest, which spares the small outputs that protect the most work.
@@ -66,17 +44,18 @@ std::vector<Victim> list_victims(State& state, const WorkerEntry& worker, Evicti
 
 std::optional<EvictionCost> get_eviction_cost(const State& state, const Job& job, ObjectIndex object,
                                               const WorkerEntry& worker) {
-  return can_drop_replica(state, job, object, worker) ? get_optional_copy_cost(state, job, object, worker)
-                                                      : get_required_copy_cost(state, job, object, worker);
+  if (!can_drop_replica(state, job, object, worker) || is_only_reachable_result(state, job, object, worker))
+    return std::nullopt;
+  if (job.objects[object].reference_count > 0 || !worker.has_present_replica(job.get_key(object)) ||
+      collect_safe_copies(state, job, object, worker.index).get_protection().has_copy())
+    return EvictionCost::kNone;
+  if (is_pinned_for_rollback(job, object)) return EvictionCost::kRollbackInput;
+  return is_retained(job, object) ? EvictionCost::kKeptLastCopy : EvictionCost::kNone;
 }
 
-void evict_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, EvictionCost cost) {
-  delete_replica(state, job, object, worker,
-                 cost == EvictionCost::kRerunInput ? DeleteReason::kReleased : DeleteReason::kEvicted);
+void evict_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
+  delete_replica(state, job, object, worker, DeleteReason::kEvicted);
   ++state.metrics.eviction_count;
-  if (cost == EvictionCost::kNone) return;
-  state.stall.released_objects.insert(job.get_key(object));
-  job.next_restore_at = state.now + state.options.lease_us / 2;
 }
 
 bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, EvictionCost max_cost,
@@ -94,7 +73,7 @@ bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, EvictionCost 
     if (freed_bytes - victim.size_bytes >= missing_bytes) {
       freed_bytes -= victim.size_bytes;
     } else {
-      evict_replica(state, state.get_job(victim.key), get_index(victim.key), worker, victim.cost);
+      evict_replica(state, state.get_job(victim.key), get_index(victim.key), worker);
     }
   }
   return true;

@@ -75,9 +75,6 @@ void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& sour
   exclude_worker(
       state, worker, Exclusion::kFailingDownloads, get_exclusion_duration(state, health.download_exclusion_count++),
       fmt::format("its downloads from worker {} at {} keep failing", source.get_name(), source.data_address));
-  // The source may be the faulty end, and must not keep the only copy of an output that counts as saved.
-  health.is_awaited_for_copies =
-      cause == pb::FetchFailed::CAUSE_UNREACHABLE && health.download_exclusion_count < kMaxTrialExclusions;
   for (auto& [index, period] : health.failed_sources) {
     if (std::exchange(period.count, 0) == 0 && index != source.index) continue;
     ++period.suspension_count;
@@ -234,39 +231,8 @@ void send_reachability_probe(State& state, WorkerEntry& worker, const WorkerEntr
   probe.set_max_duration_us(state.options.lease_us / 2);
 }
 
-void record_peer_probe(State& state, WorkerIndex source_index, uint64_t received_bytes) {
-  if (source_index >= state.workers.size() || received_bytes == 0) return;
-  WorkerHealth& health = state.get_worker(source_index).health;
-  if (health.push_failed_until > state.now) health.last_served_at = state.now;
-}
-
 void record_push_failure(State& state, WorkerEntry& target) {
   target.health.push_failed_until = state.now + 6 * state.options.lease_us;
-}
-
-bool may_gain_space_for_client(const State& state, uint64_t size_bytes) {
-  // A queued task may start when an attempt of any job ends, and then release the replicas of its own job.
-  const auto may_free_space = [&](const WorkerEntry& worker) {
-    return !worker.attempts.empty() || std::ranges::any_of(state.live_jobs | std::views::values, [&](const Job* job) {
-      const bool may_run = job->assigned_cpus > 0 || (job->counts.open_task_count > 0 && !job->is_stopped);
-      return may_run && worker.index < job->replica_counts.size() && job->replica_counts[worker.index] > 0;
-    });
-  };
-  bool has_full_worker = false;
-  bool has_attempts = false;
-  for (const WorkerIndex index : state.live_workers) {
-    const WorkerEntry& worker = state.get_worker(index);
-    has_full_worker |= worker.keeps_replicas() && worker.health.push_failed_until <= state.now &&
-                       worker.get_free_bytes() < size_bytes && size_bytes <= worker.capacity_bytes &&
-                       may_free_space(worker);
-    has_attempts |= !worker.attempts.empty();
-  }
-  const auto may_return = [&](const std::unique_ptr<WorkerEntry>& worker) {
-    const TimeUs silence_us = state.now - worker->last_heard_at;
-    return !worker->is_live() && silence_us > 3 * state.options.lease_us &&
-           silence_us < get_absence_timeout(state.options);
-  };
-  return (has_full_worker && has_attempts) || std::ranges::any_of(state.workers, may_return);
 }
 
 TimeUs extend_failure_streak(const State& state, FailureStreak& streak) {

@@ -29,17 +29,12 @@ void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry
 void restore_health(State& state);
 // Makes `worker` read a few bytes from the data port of `source`.
 void send_reachability_probe(State& state, WorkerEntry& worker, const WorkerEntry& source);
-// A successful probe shows that peers reach a worker that a client does not.
-void record_peer_probe(State& state, WorkerIndex source_index, uint64_t received_bytes);
 
 // After its transfers have failed for this long without a remedy, a client gets an error.
 inline TimeUs get_client_transfer_timeout(const State& state) { return 30 * state.options.lease_us; }
 // Adds a failure, and returns the time since the first one. A long gap starts a new streak.
 TimeUs extend_failure_streak(const State& state, FailureStreak& streak);
 bool is_streak_active(const State& state, const FailureStreak& streak);
-// Whether running tasks may yet free `size_bytes` on a worker with which no client has failed lately, or a
-// worker that has left may return.
-bool may_gain_space_for_client(const State& state, uint64_t size_bytes);
 // For a failed transfer with a client. Makes uploads and copies prefer other workers for a while.
 void record_push_failure(State& state, WorkerEntry& target);
 void forget_transfer_failures(WorkerEntry& worker);

@@ -22,6 +22,10 @@ absl::Status check_objects(const State& state, const Job& job, const Job& expect
       HANDOFF_REQUIRE(worker.replicas.contains(job.get_key(object)), "object={} worker={}", object, holder);
       (worker.is_silent ? silent_count : present_count) += worker.has_present_replica(job.get_key(object)) ? 1 : 0;
     }
+    for (size_t index = 0; index < entry.holders.size(); ++index) {
+      const ReplicaState replica_state = state.get_worker(entry.holders[index]).get_replica_state(job.get_key(object));
+      HANDOFF_REQUIRE((replica_state == ReplicaState::kDurable) == (index < entry.durable_count), "object={}", object);
+    }
     HANDOFF_REQUIRE(entry.present_count == present_count && entry.silent_count == silent_count, "object={}", object);
     HANDOFF_REQUIRE(entry.reference_count == expected.objects[object].reference_count, "object={}", object);
     // Holds are released from a worklist, so they may lag.
@@ -78,7 +82,8 @@ absl::Status check_job(const State& state, const Job& job) {
                     "task={}", task);
     HANDOFF_REQUIRE(entry.missing_input_count == missing_count, "task={}", task);
     HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && !entry.is_delayed && row.state == TaskState::kPending &&
-                                       !job.is_stopped && !job.awaits_holders && !job.is_deferred_rerun(task)),
+                                       !job.is_stopped && !job.awaits_holders && !job.is_deferred_rerun(task) &&
+                                       !job.is_waiting_for_protection(task)),
                     "task={}", task);
     HANDOFF_REQUIRE(entry.has_stale_ancestor == expected.tasks[task].has_stale_ancestor, "task={}", task);
     HANDOFF_REQUIRE(

@@ -86,9 +86,9 @@ void count_task(Job& job, TaskIndex task, int sign) {
     return;
   }
   add(job.counts.tasks_by_state[static_cast<int>(row.state)], 1);
+  add(job.counts.open_protected_task_count, is_open(row.state) && job.has_protected_output(task) ? 1 : 0);
   add(job.counts.cancelled_task_count, row.is_cancelled() ? 1 : 0);
   add(job.components[job.tasks[task].component].unsuccessful_count, row.is_unsuccessful() ? 1 : 0);
-  add(job.components[job.tasks[task].component].open_rerun_count, job.may_cause_rollback(task) ? 1 : 0);
   add(job.counts.pending_receipt_count, job.lacks_check_receipt(task) ? 1 : 0);
   add(job.counts.stale_task_count, row.is_stale ? 1 : 0);
   add(job.counts.open_stale_task_count, row.is_stale && is_open(row.state) ? 1 : 0);
@@ -128,6 +128,11 @@ void derive_job_tables(Job& job) {
     derive_references(job, task);
   }
   for (const TaskIndex task : graph.get_topological_order()) derive_task(job, task);
+  for (const TaskIndex task : graph.get_topological_order() | std::views::reverse) {
+    if (job.can_rerun(task) && !job.tasks[task].has_never_descendant) continue;
+    for (const ObjectIndex input : graph.get_inputs(task))
+      job.tasks[graph.get_producer(input)].has_never_descendant = true;
+  }
 }
 
 }  // namespace handoff

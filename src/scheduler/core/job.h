@@ -33,23 +33,27 @@ struct Task {
   bool is_delayed = false;          // By its retry_delay.
   bool has_new_omission = false;    // Job::reduced_inputs is out of date.
   bool has_stale_ancestor = false;  // Set only for a committed task.
+  bool has_never_descendant = false;
   bool needs_input_copies = false;
   bool has_refused_link = false;  // An attempt has ended with OUTCOME_LINK_REFUSED.
   bool has_booked_hint = false;   // Its consumers with copy_inputs have booked its hint, as its outputs are unknown.
 };
 
-enum class Booking : uint8_t { kNone, kAwaitedUpload, kStored };
+// kKept: an output of rerun=never that no task of its job needs. A takeover may, so it is not booked as released.
+enum class Booking : uint8_t { kNone, kAwaitedUpload, kStored, kKept };
 
 struct Object {
-  absl::InlinedVector<WorkerIndex, 4> holders;  // Workers with a replica in any state.
-  uint32_t reference_count = 0;                 // Open consumers, plus one for an undelivered result.
-  uint32_t hold_count = 0;                      // Consumers that may rerun, if Job::is_held_for_reruns.
-  uint32_t release_rank = 0;                    // In the serial order, it is deleted after the task of this rank.
-  uint32_t present_count = 0;                   // Complete replicas on workers that are not silent.
-  uint32_t silent_count = 0;                    // The other complete replicas.
-  bool is_available = false;                    // Consumers may be assigned.
+  absl::InlinedVector<WorkerIndex, 4> holders;  // Workers with a replica in any state, the durable ones first.
+  uint32_t durable_count = 0;
+  uint32_t reference_count = 0;  // Open consumers, plus one for an undelivered result.
+  uint32_t hold_count = 0;       // Consumers that may rerun, if Job::is_held_for_reruns.
+  uint32_t release_rank = 0;     // In the serial order, it is deleted after the task of this rank.
+  uint32_t present_count = 0;    // Complete replicas on workers that are not silent.
+  uint32_t silent_count = 0;     // The other complete replicas.
+  bool is_available = false;     // Consumers may be assigned.
   Booking booking = Booking::kNone;
 
+  std::span<const WorkerIndex> get_durable_holders() const { return {holders.data(), durable_count}; }
   bool is_needed() const { return reference_count + hold_count > 0; }
 };
 
@@ -57,7 +61,6 @@ struct Object {
 struct Component {
   uint32_t open_count = 0;          // Open tasks and undelivered results.
   uint32_t unsuccessful_count = 0;  // Tasks with TaskRow::is_unsuccessful.
-  uint32_t open_rerun_count = 0;    // Tasks with Job::may_cause_rollback.
   bool has_holds = false;
   TaskIndex first_task = kNone;  // Whose holds are not released. The others follow in Job::next_component_task.
 };
@@ -72,9 +75,10 @@ struct ArrayProgress {
 
 // Counts that follow from the task rows and the object rows.
 struct JobCounts {
-  uint32_t tasks_by_state[5] = {};    // Without uploads.
-  uint32_t cancelled_task_count = 0;  // The part of the failed ones with TaskRow::is_cancelled.
-  uint32_t open_task_count = 0;       // With uploads.
+  uint32_t tasks_by_state[5] = {};         // Without uploads.
+  uint32_t cancelled_task_count = 0;       // The part of the failed ones with TaskRow::is_cancelled.
+  uint32_t open_task_count = 0;            // With uploads.
+  uint32_t open_protected_task_count = 0;  // Those with Job::has_protected_output.
   uint32_t open_upload_count = 0;
   uint32_t open_kept_result_count = 0;  // The part of `open_upload_count` that is not from [files].
   uint32_t result_count = 0;
@@ -112,7 +116,7 @@ struct DiskBooking {
   std::vector<SizeSamples> classes;
   PrefixPeakTree profile;  // At 2 * rank what that task allocates, and at 2 * rank + 1 what is released after it.
   int64_t held_bytes = 0;  // Needed objects, and the expected writes of assigned attempts.
-  int64_t output_copy_bytes = 0;   // The part of `held_bytes` that `has_output_copies` adds.
+  int64_t second_copy_bytes = 0;   // The part of `held_bytes` that protection adds.
   int64_t future_bytes = 0;        // The sum of the allocations in `profile`.
   int64_t estimated_bytes = 0;     // The part of `future_bytes` that tasks without a `disk` hint allocate.
   int64_t in_order_bytes = 0;      // The stored outputs of the tasks before `front_rank`.
@@ -124,7 +128,6 @@ struct DiskBooking {
   bool has_unhinted_task = false;
   bool has_irreplaceable_output = false;
   bool has_never_task = false;      // Other than an upload.
-  bool has_output_copies = false;   // Every referenced object is booked with `copy_count` copies. See mirroring.h.
   bool has_new_class_size = false;  // Since the serial order was chosen.
   bool is_revising_order = false;
   bool is_dirty = false;                  // It is listed in AdmissionState::dirty_jobs.
@@ -149,9 +152,16 @@ struct JobUploads {
   FailureStreak failures;
 };
 
-// What stalls have decided about a job since its last attempt started.
-struct SpaceWait {
-  bool risks_rollback_inputs = false;  // A stall may evict the last copies that an open rerun may come to need.
+// What stall.h knows about a job.
+struct JobStall {
+  TimeUs last_active_at = 0;  // When Job::activity_count last changed.
+  // The next three are reset when an attempt of the job starts.
+  TimeUs exhausted_at = 0;         // Non-zero: since then, the searches have found no space for it.
+  bool has_failed_search = false;  // One of them has moved objects in vain.
+  std::string note;                // What it waits for, if that is space.
+  // The steps of shortage.h that it has reached.
+  bool may_undercut_hints = false;  // A task may start with less space than its `disk` hint.
+  bool may_spill = false;           // Replicas may be moved to a store for it.
 };
 
 struct Job {
@@ -168,7 +178,7 @@ struct Job {
   JobCounts counts;
   pb::JobTotals totals;  // Journaled with the next batch.
   DiskBooking booking;
-  SpaceWait space_wait;
+  JobStall stall;
   JobUploads uploads;
   JobStorage storage;
   std::vector<uint32_t> replica_counts;              // By worker index; grown on demand.
@@ -187,20 +197,12 @@ struct Job {
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;
   FailureStreak delivery_failures;  // While only a delivery can advance the job.
-  TimeUs next_holder_probe_at = 0;
-  TimeUs next_copy_review_at = 0;
-  uint32_t shortage_count = 0;    // Of the stalls in which it has given up second copies.
-  uint32_t min_restore_rank = 0;  // It does not restore them before its first open task has this rank.
-  TimeUs next_restore_at = 0;     // After an eviction, it makes no optional copies until then.
-  // It would otherwise have failed for space, so a stall may evict the required copies that block a task.
-  bool is_short_of_space = false;
-  bool risks_never_outputs = false;  // Those include the copies that protect the outputs of rerun=never.
-  bool may_undercut_hints = false;   // A stall may start a task with less space than its `disk` hint.
-  bool has_failed_search = false;    // Since its last attempt started, a stall found no space for one of its tasks.
+  uint64_t activity_count = 0;      // Its part of State::activity_count.
   // By max_failed_tasks or a submit_error. No task is ready, and the job ends once its results are collected.
   bool is_stopped = false;
-  bool awaits_holders = false;  // After a takeover, no task is ready until they have reconnected.
-  bool defers_reruns = false;   // During the grace period, a worker may yet report the outputs that seem lost.
+  bool awaits_protection = false;  // No task with has_protected_output is ready. See update_protection_wait.
+  bool awaits_holders = false;     // After a takeover, no task is ready until they have reconnected.
+  bool defers_reruns = false;      // During the grace period, a worker may yet report the outputs that seem lost.
 
   JobId get_id() const { return journaled.id; }
   Key get_key(uint32_t index) const { return make_key(journaled.id, index); }
@@ -231,12 +233,13 @@ struct Job {
   bool is_deferred_rerun(TaskIndex task) const {
     return defers_reruns && get_row(task).has_committed() && !get_row(task).is_stale;
   }
-  // Whether the task is about to run again, and other bytes would reopen its committed consumers.
-  bool may_cause_rollback(TaskIndex task) const {
-    const TaskRow& row = get_row(task);
-    return is_open(row.state) && row.has_committed() &&
-           (row.is_stale || graph->get_settings(task).rerun == RerunMode::kConsistent);
+  // Whether the task has rerun=never and an output that a task or the collector needs.
+  bool has_protected_output(TaskIndex task) const {
+    return !can_rerun(task) && !is_upload(task) && std::ranges::any_of(get_outputs(task), [&](ObjectIndex output) {
+      return graph->is_result(output) || !graph->get_consumers(output).empty();
+    });
   }
+  bool is_waiting_for_protection(TaskIndex task) const { return awaits_protection && has_protected_output(task); }
   bool is_throttled(TaskIndex task) const {
     const uint32_t array = graph->get_settings(task).array;
     const uint32_t max_concurrent = graph->get_array(array).max_concurrent;
@@ -257,16 +260,6 @@ struct Job {
     return objects[object].is_available ||
            (objects[object].present_count > 0 && is_syncing(graph->get_producer(object)));
   }
-  // It has lacked the space for the irreplaceable inputs of its possible reruns. Instead it keeps two copies of every
-  // referenced object, so that the loss of one worker causes no rerun.
-  bool mirrors_outputs() const { return totals.mirrors_outputs(); }
-  // It mirrors its outputs, or is expected to, so every referenced object gets two copies.
-  bool replicates_outputs() const { return mirrors_outputs() || booking.has_output_copies; }
-  bool needs_two_copies(ObjectIndex object) const { return replicates_outputs() || !can_recompute(object); }
-  // Whether an unreferenced object keeps two copies for as long as any of its consumers may rerun.
-  bool has_required_hold(ObjectIndex object) const {
-    return objects[object].hold_count > 0 && !can_recompute(object) && !mirrors_outputs();
-  }
   bool is_never_output(ObjectIndex object) const {
     return !can_recompute(object) && !is_upload(graph->get_producer(object));
   }
@@ -274,7 +267,7 @@ struct Job {
   bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }
   bool can_recompute(ObjectIndex object) const { return can_recompute_outputs(graph->get_producer(object)); }
   int64_t get_booked_copy_count(TaskIndex task) const {
-    return can_recompute_outputs(task) && !booking.has_output_copies ? 1 : booking.copy_count;
+    return can_recompute_outputs(task) && !totals.mirrors_outputs() ? 1 : booking.copy_count;
   }
   bool is_skipped(TaskIndex task) const { return graph->get_settings(task).is_skipped; }
   bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }

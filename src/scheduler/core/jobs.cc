@@ -14,6 +14,7 @@
 #include "scheduler/core/missing_objects.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
+#include "scheduler/core/shortage.h"
 #include "scheduler/core/store_cleanup.h"
 #include "scheduler/core/stored_copies.h"
 #include "scheduler/core/takeover.h"
@@ -96,6 +97,7 @@ absl::Status check_upload_size(const State& state, const Job& job) {
 void activate_job(State& state, Job& job) {
   const JobId id = job.get_id();
   job.uploads.last_request_at = state.now;
+  job.stall.last_active_at = state.now;
   state.stall = {};
   book_job(state, job, 1);
   if (job.booking.copy_count != state.admission.copy_count) state.admission.outdated_profiles.insert(id);
@@ -104,6 +106,7 @@ void activate_job(State& state, Job& job) {
   if (!job.totals.missing_objects().empty()) state.jobs_with_waits.insert(id);
   state.worklists.changed_jobs.insert(id);
   state.notify_change({Change::kJobStarted, job.get_key(0)});
+  update_protection_wait(state, job);
   activate_stored_copies(state, job);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     restore_retry_delay(state, job, task);
@@ -136,10 +139,11 @@ void stop_tasks(State& state, Job& job) {
 }
 
 // Starts the wait for each lost result that descends from an output of rerun=never, which a resume could recompute only
-// by running that task again. Returns whether there is such a result.
+// by running that task again. Returns whether such a wait has yet to end, and otherwise names those results in errors.
 bool await_derived_results(State& state, const Job& job) {
   if (!job.booking.has_never_task) return false;
   bool has_waits = false;
+  std::vector<ObjectIndex> results;
   std::vector<bool> is_derived(job.tasks.size());
   for (const TaskIndex task : job.plan->task_order) {
     is_derived[task] = std::ranges::any_of(job.graph->get_inputs(task), [&](ObjectIndex input) {
@@ -149,14 +153,21 @@ bool await_derived_results(State& state, const Job& job) {
     for (const ObjectIndex output : job.get_outputs(task)) {
       if (!job.is_pending_result(output) || !job.is_lost(output)) continue;
       start_missing_wait(state, job, output);
-      has_waits = true;
+      results.push_back(output);
+      has_waits |= state.missing_objects.at(job.get_key(output)) > state.now;
     }
   }
-  return has_waits;
+  if (has_waits) return true;
+  for (const ObjectIndex result : results) {
+    add_job_error(state, job,
+                  fmt::format("result {} has replica_count=0, and the stopped job does not rerun its producer",
+                              job.graph->get_object_name(result)));
+  }
+  return false;
 }
 
 // During the grace period, the holder of any pending result may still report it. A lost result that depends on
-// rerun=never is awaited until expire_missing_objects abandons it.
+// rerun=never is awaited for --missing-input-timeout.
 bool await_collectable_results(State& state, const Job& job) {
   if (!job.collectable_results.empty() || has_exportable_receipt(job)) return true;
   if (job.counts.pending_result_count == 0) return false;
@@ -164,12 +175,9 @@ bool await_collectable_results(State& state, const Job& job) {
     return get_job_id(key) == job.get_id() && job.is_pending_result(get_index(key));
   };
   const auto is_never_result = [&](Key key) { return is_result(key) && job.is_never_output(get_index(key)); };
-  const auto is_awaited_result = [&](Key key) {
-    return is_result(key) && !job.is_upload(job.graph->get_producer(get_index(key)));
-  };
   return state.may_have_unprocessed_loss() || job.silent_replica_count > 0 ||
          std::ranges::any_of(state.worklists.unconfirmed_losses, is_never_result) ||
-         std::ranges::any_of(get_missing_objects(state, job) | std::views::keys, is_awaited_result) ||
+         std::ranges::any_of(get_missing_objects(state, job) | std::views::keys, is_never_result) ||
          await_derived_results(state, job);
 }
 
@@ -227,7 +235,9 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
     state.outbox.get_effects().released_graphs.push_back(token);
     return *removed_id;
   }
-  if (absl::Status status = check_upload_size(state, *job); !status.ok()) {
+  absl::Status status = check_protection_is_possible(state, *job);
+  status.Update(check_upload_size(state, *job));
+  if (!status.ok()) {
     state.outbox.get_effects().released_graphs.push_back(token);
     return status;
   }
@@ -242,7 +252,9 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
     state.outbox.add_job_token(state.get_worker(index), job->journaled);
   add_job_event(state, *job, "submitted", kNone,
                 fmt::format("{} tasks", job->counts.open_task_count - job->counts.open_upload_count));
+  state.change_totals(*job).set_needs_persistent_copy(true);
   activate_job(state, *job);
+  record_largest_disks(state);
   if (Job* held_job = find_held_job(state, job->graph->get_held_job_token())) {
     take_over_job(state, *job, *held_job);
     // The next resume must find the adopted outputs, even if this client never binds the job to its directory.

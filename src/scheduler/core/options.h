@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "protocol/ids.h"
 
@@ -17,6 +16,9 @@ using PolicyFactory = std::function<std::unique_ptr<Policy>(const Commands& comm
 
 enum class ReplicationPolicy : uint8_t { kCostAware, kNone, kAll };
 
+// What the two copies of a protected object must not share. kMachine means the zone where the workers state two.
+enum class ProtectionMode : uint8_t { kMachine, kWorker, kNone };
+
 struct SchedulerOptions {
   // Heartbeats are sent ten times per lease. A silent worker is declared lost after 1.2 leases.
   TimeUs lease_us = 10 * kSecond;
@@ -26,8 +28,7 @@ struct SchedulerOptions {
   uint32_t max_worker_losses = 5;
   // No further worker can join, as in a local run, so no job waits for more disk space.
   bool has_fixed_workers = false;
-  // Hello.location_id of the workers of an earlier `cluster start` that the present one does not start.
-  std::vector<uint64_t> omitted_location_ids;
+  ProtectionMode protection_mode = ProtectionMode::kMachine;
   TimeUs digest_interval_us = 60 * kSecond;
   // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;

@@ -194,8 +194,8 @@ void expire_missing_objects(State& state) {
     const ObjectIndex object = get_index(key);
     if (job == nullptr || !job->is_lost(object)) {
       state.missing_objects.erase(key);
-    } else if (job->is_stopped && job->can_rerun(job->graph->get_producer(object))) {
-      abandon_object(state, *job, object, "has replica_count=0, and the stopped job does not rerun its producer");
+    } else if (job->can_rerun(job->graph->get_producer(object))) {
+      continue;  // A stopped job has waited for this result, and now ends without it.
     } else if (!job->is_upload(job->graph->get_producer(object))) {
       abandon_object(state, *job, object, "has replica_count=0 and its producer has rerun=never");
     } else if (job->has_kept_exports(job->graph->get_producer(object))) {

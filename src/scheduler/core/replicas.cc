@@ -30,10 +30,10 @@ void count_present_replica(Job& job, ObjectIndex object, const WorkerEntry& work
   job.silent_replica_count += worker.is_silent ? sign : 0;
 }
 
-void count_syncing_replica(State& state, WorkerEntry& worker, const Replica& replica, int sign) {
+void count_syncing_replica(State& state, Job& job, WorkerEntry& worker, const Replica& replica, int sign) {
   if (replica.state != ReplicaState::kSyncing) return;
   worker.syncing_count += sign;
-  state.activity_count += sign;
+  state.count_activity(job, sign);
 }
 
 void count_transfer(State& state, WorkerEntry& worker, LinkLoad& load, uint64_t size_bytes, int sign) {
@@ -49,13 +49,26 @@ void detach_download(State& state, WorkerEntry& worker, Key key) {
   const WorkerIndex source = std::exchange(download.source, kNone);
   if (source == kNone) return;
   download.changed_at = state.now;
-  --state.activity_count;
+  state.count_activity(state.get_job(key), -1);
   const uint64_t size_bytes = worker.replicas.at(key).size_bytes;
   count_transfer(state, worker, worker.incoming, size_bytes, -1);
   if (source == kClientSource) {
     state.get_job(key).uploads.in_flight.erase(get_index(key));
   } else if (source != kStoreSource) {
     --state.get_worker(source).replicas.at(key).upload_count;
+  }
+}
+
+// Moves `worker` to the end of the object's durable holders, or to the position right after them.
+void index_durable_holder(Object& entry, WorkerIndex worker, bool is_durable) {
+  const auto position = std::find(entry.holders.rbegin(), entry.holders.rend(), worker).base() - 1;
+  const auto durable_end = entry.holders.begin() + entry.durable_count;
+  if (is_durable) {
+    std::rotate(durable_end, position, position + 1);
+    ++entry.durable_count;
+  } else {
+    std::rotate(position, position + 1, durable_end);
+    --entry.durable_count;
   }
 }
 
@@ -68,9 +81,11 @@ void change_state(State& state, Job& job, ObjectIndex object, WorkerEntry& worke
     worker.downloads.erase(job.get_key(object));
   }
   const bool was_present = replica.is_present();
-  count_syncing_replica(state, worker, replica, -1);
+  count_syncing_replica(state, job, worker, replica, -1);
+  if ((replica.state == ReplicaState::kDurable) != (replica_state == ReplicaState::kDurable))
+    index_durable_holder(job.objects[object], worker.index, replica_state == ReplicaState::kDurable);
   replica.state = replica_state;
-  count_syncing_replica(state, worker, replica, 1);
+  count_syncing_replica(state, job, worker, replica, 1);
   if (was_present == replica.is_present()) return;
   const int sign = was_present ? -1 : 1;
   count_present_replica(job, object, worker, sign);
@@ -91,7 +106,7 @@ void interrupt_children(State& state, const Job& job, ObjectIndex object, const 
 }
 
 // Requires that none of the job's downloads has a source.
-void erase_job_replicas(State& state, const Job& job, WorkerEntry& worker) {
+void erase_job_replicas(State& state, Job& job, WorkerEntry& worker) {
   if (job.replica_counts[worker.index] == worker.replicas.size()) {  // This takes no time per replica.
     worker.replicas = decltype(worker.replicas)();
     worker.downloads.clear();
@@ -104,7 +119,7 @@ void erase_job_replicas(State& state, const Job& job, WorkerEntry& worker) {
     worker.digest -= get_digest_term({job.get_id(), get_index(key), replica.attempt});
     worker.downloads.erase(key);
     worker.used_bytes -= replica.size_bytes;
-    count_syncing_replica(state, worker, replica, -1);
+    count_syncing_replica(state, job, worker, replica, -1);
   };
   state.metrics.lookup_count += std::min(job.objects.size(), worker.replicas.size());
   if (job.objects.size() < worker.replicas.size()) {
@@ -119,13 +134,14 @@ void erase_job_replicas(State& state, const Job& job, WorkerEntry& worker) {
   });
 }
 
-bool has_other_durable_copy(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  if (job.is_stored_durably(object)) return true;
-  return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
-    const WorkerEntry& holder = state.get_worker(index);
-    return index != worker.index && state.keeps_replicas(holder) &&
-           holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
-  });
+// Counts the durable replicas on the other workers that stay, up to two.
+size_t count_other_durable_copies(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  size_t count = 0;
+  for (const WorkerIndex index : job.objects[object].get_durable_holders()) {
+    count += index != worker.index && state.keeps_replicas(state.get_worker(index)) ? 1 : 0;
+    if (count == 2) break;
+  }
+  return count;
 }
 
 // Promise 3. It shares no code with retention.cc, whose decisions it checks.
@@ -141,13 +157,19 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
     case DeleteReason::kUnneeded:
       return !state.is_in_grace_period() && !entry.is_needed();
     case DeleteReason::kEvicted: {
-      const bool is_required = entry.reference_count > 0 || job.has_required_hold(object);
+      const bool is_irreplaceable = entry.is_needed() && !job.can_recompute(object);
       const bool is_outdated = row.is_stale && job.can_rerun(producer);
+      size_t required_count = (entry.reference_count > 0 || is_irreplaceable) && !is_outdated ? 1 : 0;
+      // A second copy may go only if it shares its address with the first, as after the exchange of a disk.
+      if (is_irreplaceable && state.options.protection_mode != ProtectionMode::kNone &&
+          std::ranges::none_of(entry.get_durable_holders(), [&](WorkerIndex index) {
+            return index != worker.index && state.get_worker(index).data_address == worker.data_address;
+          }))
+        required_count = 2;
       return !state.is_in_grace_period() && !worker.input_user_counts.contains(job.get_key(object)) &&
-             (!is_required || is_outdated || has_other_durable_copy(state, job, object, worker));
+             (job.is_stored_durably(object) ||
+              count_other_durable_copies(state, job, object, worker) >= required_count);
     }
-    case DeleteReason::kReleased:
-      return !state.is_in_grace_period() && entry.reference_count == 0 && job.is_short_of_space;
     case DeleteReason::kRewritten:
       return job.tasks[producer].is_ready && job.can_rerun(producer) &&
              !worker.input_user_counts.contains(job.get_key(object));
@@ -213,7 +235,7 @@ void start_download(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   download.depth = 0;
   download.changed_at = state.now;
   download.changed_offset = download.received_bytes;
-  ++state.activity_count;
+  state.count_activity(job, 1);
   count_transfer(state, worker, worker.incoming, job.get_size(object), 1);
 
   pb::Fetch* fetch = state.outbox.add_message(worker)->mutable_fetch();
@@ -310,7 +332,7 @@ void delete_incomplete_replicas(State& state, Job& job, ObjectIndex object) {
   }
 }
 
-void forget_job_replicas(State& state, const Job& job) {
+void forget_job_replicas(State& state, Job& job) {
   std::vector<WorkerEntry*> holders;
   for (WorkerIndex index = 0; index < job.replica_counts.size(); ++index) {
     if (job.replica_counts[index] > 0) holders.push_back(&state.get_worker(index));

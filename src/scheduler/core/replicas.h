@@ -9,8 +9,7 @@ namespace handoff {
 enum class DeleteReason : uint8_t {
   kIncomplete,  // Its download has not finished.
   kUnneeded,    // No open task, undelivered result or possible rerun needs the object.
-  kEvicted,     // Nothing reads it, and the object keeps a durable copy elsewhere if it needs one.
-  kReleased,    // Only a rerun would read it, and its job would otherwise fail for space.
+  kEvicted,     // Nothing reads it, and the object keeps the durable copies that it needs elsewhere.
   kRewritten,   // Its producer is ready to rerun, and has no space beside it.
   kSuperseded,  // An attempt of its producer is committing other bytes.
   kUnsaved,     // No consumer can have read it, and its producer runs again.
@@ -45,7 +44,7 @@ void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
 void delete_all_replicas(State& state, Job& job, ObjectIndex object, DeleteReason reason);
 void delete_incomplete_replicas(State& state, Job& job, ObjectIndex object);
 // Unlists every replica of a job that is ending. Leaves the job's own tables as they are.
-void forget_job_replicas(State& state, const Job& job);
+void forget_job_replicas(State& state, Job& job);
 
 // The replicas of a silent worker stay listed, and make no object available.
 void set_silent(State& state, WorkerEntry& worker, bool is_silent);

@@ -5,27 +5,49 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/stored_copies.h"
-#include "scheduler/core/third_copies.h"
 
 namespace handoff {
 namespace {
 
-bool has_copy_on_machine(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  return worker.machine_id != 0 && std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
-           const WorkerEntry& holder = state.get_worker(index);
-           return holder.machine_id == worker.machine_id && holder.keeps_replicas() &&
-                  holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
-         });
-}
+// What a further durable copy of an object would add to those that it has.
+class CopyBenefit {
+ public:
+  // With a `leaving_worker`, the copy must be able to replace the one on that worker.
+  CopyBenefit(const State& state, const Job& job, ObjectIndex object, WorkerIndex leaving_worker = kNone)
+      : is_protected_(requires_protection(job, object)),
+        required_(get_required_protection(state, job, object)),
+        // An object that cannot be recomputed does not wait for a holder that has stopped responding.
+        copies_(collect_copies(state, job, object, [&](const WorkerEntry& holder) {
+          return holder.index != leaving_worker && state.keeps_replicas(holder) &&
+                 (is_protected_ ? state.is_responsive(holder) : !holder.is_silent);
+        })) {
+    if (leaving_worker != kNone) replaced_ = predict_protection(state.get_worker(leaving_worker));
+  }
 
-// Whether a durable copy on `worker` would share its machine with another, although the cluster has a second machine.
-bool shares_machine_needlessly(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  return has_copy_on_machine(state, job, object, worker) &&
-         std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
-           const WorkerEntry& other = state.get_worker(index);
-           return other.machine_id != worker.machine_id && state.is_usable(other) &&
-                  other.get_free_bytes() >= job.get_size(object);
-         });
+  Protection get_protection() const { return copies_.get_protection(); }
+  Protection predict_protection(const WorkerEntry& worker) const {
+    return copies_.predict_protection(worker).limit_to(required_);
+  }
+
+  // Returns a higher number for a better target, and 0 if a copy on `worker` would be useless.
+  int get_score(const WorkerEntry& worker) const {
+    const Protection protection = predict_protection(worker);
+    const bool is_useful = replaced_ ? protection.covers(*replaced_) : !get_protection().covers(protection);
+    return is_useful && !(is_protected_ && worker.record.is_draining()) ? protection.get_score() : 0;
+  }
+
+ private:
+  const bool is_protected_;
+  const Protection required_;
+  const CopySet copies_;
+  std::optional<Protection> replaced_;
+};
+
+// Whether `worker` is usable, and a copy of `object` on it would add to the object's protection.
+bool is_copy_target(const State& state, const Job& job, ObjectIndex object, const CopyBenefit& benefit,
+                    const WorkerEntry& worker) {
+  return state.is_usable(worker) && worker.capacity_bytes >= job.get_size(object) && benefit.get_score(worker) > 0 &&
+         worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable;
 }
 
 // A collector that was sent to an evicted replica may be waiting for the rest of its successor, which a policy need
@@ -45,23 +67,6 @@ void delete_abandoned_downloads(State& state, Job& job, ObjectIndex result) {
   }
 }
 
-// Returns a worker that drains for a restart and can take the second copy of an irreplaceable object, if no other
-// worker could. It keeps that copy when it exits.
-WorkerEntry* find_restarting_target(const State& state, const Job& job, ObjectIndex object) {
-  if (!is_irreplaceable(job, object) || !has_required_copies(state, job, object)) return nullptr;
-  WorkerEntry* target = nullptr;
-  for (const WorkerIndex index : state.live_workers) {
-    WorkerEntry& worker = state.get_worker(index);
-    if (!worker.is_restart_expected()) continue;
-    const ReplicaState replica_state = worker.get_replica_state(job.get_key(object));
-    if (replica_state == ReplicaState::kDurable) return nullptr;
-    if (!state.is_source(worker) || worker.health.exclusion != Exclusion::kNone) continue;
-    if (replica_state != ReplicaState::kAbsent) return &worker;
-    if (worker.get_free_bytes() >= job.get_size(object)) target = &worker;
-  }
-  return target;
-}
-
 // Returns whether the durable copy on `target` is under way.
 bool copy_to_target(State& state, Job& job, ObjectIndex object, WorkerEntry& target) {
   const Key key = job.get_key(object);
@@ -78,51 +83,55 @@ bool copy_to_target(State& state, Job& job, ObjectIndex object, WorkerEntry& tar
   return true;
 }
 
-bool leaves_half_free(const WorkerEntry& worker, uint64_t size_bytes) {
-  return worker.get_free_bytes() >= size_bytes + worker.capacity_bytes / 2;
-}
-
-// Whether a third copy is unlikely to be in a task's way: such copies leave half of the disk free, except for a small
-// share of the free space.
-bool is_third_copy_small(const State& state, WorkerEntry& worker, uint64_t size_bytes) {
-  constexpr uint64_t kFreeBytesPerCopiedByte = 8;
-  absl::erase_if(worker.margin_copy_bytes,
-                 [&](const auto& entry) { return state.find_live_job(entry.first) == nullptr; });
-  uint64_t copied_bytes = size_bytes;
-  for (const auto& [id, bytes] : worker.margin_copy_bytes) copied_bytes += bytes;
-  return leaves_half_free(worker, size_bytes) || copied_bytes <= worker.get_free_bytes() / kFreeBytesPerCopiedByte;
-}
-
-// Gives an irreplaceable object whose two copies share a machine a third on another.
-void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
-  if (!needs_second_machine(job, object) || count_safe_copies(state, job, object) < 2 ||
-      spans_two_machines(state, job, object) || has_one_machine(state))
-    return;
-  const Key key = job.get_key(object);
-  state.worklists.copy_retries.insert(key);
-  // The task for which the copy was evicted may never start.
-  const TimeUs delay_us = state.stall.released_objects.contains(key) ? 30 * state.options.lease_us : 0;
-  if (state.now < job.next_restore_at + delay_us || state.is_in_grace_period()) return;
-  const uint64_t size_bytes = job.get_size(object);
-  WorkerEntry* target = nullptr;
-  const auto get_order = [&](const WorkerEntry& worker) {
-    return std::pair(worker.replicas.contains(key), worker.get_free_bytes());
-  };
-  for (const WorkerIndex index : state.live_workers) {
-    WorkerEntry& worker = state.get_worker(index);
-    if (!state.is_usable(worker) || has_copy_on_machine(state, job, object, worker)) continue;
-    if (!worker.replicas.contains(key) && !is_third_copy_small(state, worker, size_bytes)) continue;
-    if (target == nullptr || get_order(worker) > get_order(*target)) target = &worker;
-  }
-  if (target == nullptr) return;
-  const bool uses_margin = !target->replicas.contains(key) && !leaves_half_free(*target, size_bytes);
-  copy_to_target(state, job, object, *target);
-  if (uses_margin && target->replicas.contains(key)) target->margin_copy_bytes[job.get_id()] += size_bytes;
-}
-
 bool has_draining_holder(const State& state, const Job& job, ObjectIndex object) {
-  return count_durable_copies(state, job, object,
-                              [](const WorkerEntry& holder) { return holder.record.is_draining(); }) > 0;
+  return std::ranges::any_of(job.objects[object].get_durable_holders(),
+                             [&](WorkerIndex holder) { return state.get_worker(holder).record.is_draining(); });
+}
+
+// Returns a worker without a replica of `object` that has the space for one, if need be after evictions of at most
+// `max_cost`, or null. It prefers a higher `get_score`, which must be positive. The sorted `kept_keys` lose no copy of
+// value. `max_score` is a score that ends the search among many workers early.
+WorkerEntry* choose_scored_target(State& state, Job& job, ObjectIndex object, EvictionCost max_cost,
+                                  std::span<const Key> kept_keys, absl::FunctionRef<int(const WorkerEntry&)> get_score,
+                                  int max_score) {
+  constexpr size_t kSampleCount = 8;
+  const Key key = job.get_key(object);
+  const uint64_t size_bytes = job.get_size(object);
+  const WorkerIndex suggested = state.suggest_copy_target(key);
+  const std::span<const WorkerIndex> holders = job.objects[object].get_durable_holders();
+  const uint64_t machine_id = holders.empty() ? 0 : state.get_worker(holders.front()).machine_id;
+  using Order = std::tuple<int, bool, bool, TimeUs, bool, uint64_t>;
+  std::vector<std::pair<Order, WorkerIndex>> candidates;
+  size_t ideal_count = 0;
+  const auto add_candidate = [&](const WorkerEntry& worker) {
+    if (!state.can_take_replicas(worker) || worker.replicas.contains(key) || worker.capacity_bytes < size_bytes) return;
+    const int score = get_score(worker);
+    if (score <= 0) return;
+    const bool shares_machine = machine_id != 0 && worker.machine_id == machine_id;
+    const bool is_full = worker.get_free_bytes() < size_bytes;
+    const TimeUs avoided_until = std::max(worker.health.push_failed_until, state.now);
+    ideal_count += !is_full && avoided_until == state.now && !shares_machine && score >= max_score ? 1 : 0;
+    candidates.emplace_back(Order(-score, is_full, shares_machine, avoided_until, worker.index != suggested,
+                                  ~(worker.get_free_bytes() / (1 + worker.incoming.transfer_count))),
+                            worker.index);
+  };
+  if (suggested < state.workers.size()) add_candidate(state.get_worker(suggested));
+  const size_t worker_count = state.live_workers.size();
+  const size_t start = mix_bits(++state.target_choice_count) >> 1;
+  for (size_t step = 0; step < worker_count && ideal_count < kSampleCount; ++step, ++state.metrics.lookup_count) {
+    add_candidate(state.get_worker(state.live_workers[(start + step) % worker_count]));
+  }
+  std::ranges::sort(candidates);
+  // No replica of value is evicted while another worker has space.
+  for (const EvictionCost cost : {EvictionCost::kNone, max_cost}) {
+    for (const auto& [order, index] : candidates | std::views::take(4 * kSampleCount)) {
+      if (make_space(state, state.get_worker(index), size_bytes, cost,
+                     cost == EvictionCost::kNone ? std::span<const Key>() : kept_keys))
+        return &state.get_worker(index);
+    }
+    if (cost == max_cost) break;
+  }
+  return nullptr;
 }
 
 // Whether every usable worker reaches its --time-limit so soon after a draining holder of `object` that a copy there
@@ -205,52 +214,57 @@ WorkerIndex choose_any_source(const State& state, const Job& job, ObjectIndex ob
 }
 
 bool has_free_copy_target(const State& state, const Job& job, ObjectIndex object) {
+  const CopyBenefit benefit(state, job, object);
   return std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
-    const ReplicaState replica_state = worker.get_replica_state(job.get_key(object));
-    return state.is_usable(worker) && replica_state != ReplicaState::kDurable &&
-           (replica_state != ReplicaState::kAbsent || worker.get_free_bytes() >= job.get_size(object));
+    return is_copy_target(state, job, object, benefit, worker) &&
+           (worker.replicas.contains(job.get_key(object)) || worker.get_free_bytes() >= job.get_size(object));
   });
 }
 
-WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, EvictionCost max_cost,
-                                std::span<const Key> kept_keys) {
-  constexpr size_t kSampleCount = 8;
-  const Key key = job.get_key(object);
-  const uint64_t size_bytes = job.get_size(object);
-  const WorkerIndex suggested = state.suggest_copy_target(key);
-  using Order = std::tuple<bool, bool, TimeUs, bool, uint64_t>;
-  std::vector<std::pair<Order, WorkerIndex>> candidates;
-  size_t ideal_count = 0;
-  const auto add_candidate = [&](const WorkerEntry& worker) {
-    if (!state.can_take_replicas(worker) || worker.replicas.contains(key) || worker.capacity_bytes < size_bytes) return;
-    const bool shares_machine = has_copy_on_machine(state, job, object, worker);
-    const bool is_full = worker.get_free_bytes() < size_bytes;
-    const TimeUs avoided_until = std::max(worker.health.push_failed_until, state.now);
-    ideal_count += !is_full && avoided_until == state.now && !shares_machine ? 1 : 0;
-    candidates.emplace_back(Order(is_full, shares_machine, avoided_until, worker.index != suggested,
-                                  ~(worker.get_free_bytes() / (1 + worker.incoming.transfer_count))),
-                            worker.index);
+bool can_add_copy(State& state, const Job& job, ObjectIndex object, EvictionCost max_cost) {
+  const CopyBenefit benefit(state, job, object);
+  const auto has_space = [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return is_copy_target(state, job, object, benefit, worker) &&
+           std::cmp_greater_equal(count_obtainable_bytes(state, worker, max_cost, {}), job.get_size(object));
   };
-  if (suggested < state.workers.size()) add_candidate(state.get_worker(suggested));
-  const size_t worker_count = state.live_workers.size();
-  const size_t start = mix_bits(++state.target_choice_count) >> 1;
-  for (size_t step = 0; step < worker_count && ideal_count < kSampleCount; ++step, ++state.metrics.lookup_count) {
-    add_candidate(state.get_worker(state.live_workers[(start + step) % worker_count]));
-  }
-  std::ranges::sort(candidates);
-  // The first copy of an upload is to a stall what the output of a task is.
-  if (job.objects[object].holders.empty() && state.stall.exhausted_at != 0) max_cost = EvictionCost::kRerunInput;
-  // No replica of value is evicted while another worker has space.
-  for (const EvictionCost cost : {EvictionCost::kNone, max_cost}) {
-    for (const auto& [order, index] : candidates | std::views::take(4 * kSampleCount)) {
-      if (make_space(state, state.get_worker(index), size_bytes, cost,
-                     cost == EvictionCost::kNone ? std::span<const Key>() : kept_keys))
-        return &state.get_worker(index);
-    }
-    if (cost == max_cost) break;
-  }
-  return nullptr;
+  return has_free_copy_target(state, job, object) || std::ranges::any_of(state.live_workers, has_space);
+}
+
+bool may_gain_copy(const State& state, const Job& job, ObjectIndex object,
+                   absl::FunctionRef<bool(const WorkerEntry&)> may_have_space) {
+  const CopySet copies = collect_safe_copies(state, job, object);
+  const Protection required = get_required_protection(state, job, object);
+  if (copies.get_protection().covers(required)) return false;
+  if (state.is_in_grace_period()) return true;
+  if (copies.get_protection().covers(get_target_protection(state, job, object))) return false;
+  return std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return worker.keeps_replicas() && !worker.health.has_failing_disk(state.now) &&
+           worker.health.exclusion != Exclusion::kFailingDownloads &&
+           worker.configured_capacity_bytes >= job.get_size(object) &&
+           !copies.get_protection().covers(copies.predict_protection(worker).limit_to(required)) &&
+           may_have_space(worker);
+  });
+}
+
+std::vector<WorkerIndex> list_copy_targets(const State& state, const Job& job, ObjectIndex object, size_t max_count) {
+  const CopyBenefit benefit(state, job, object);
+  std::vector<WorkerIndex> targets;
+  std::ranges::copy_if(state.live_workers, std::back_inserter(targets), [&](WorkerIndex index) {
+    return is_copy_target(state, job, object, benefit, state.get_worker(index));
+  });
+  std::ranges::stable_sort(targets, std::greater(), [&](WorkerIndex index) {
+    return std::pair(benefit.get_score(state.get_worker(index)), state.get_worker(index).get_free_bytes());
+  });
+  targets.resize(std::min(targets.size(), max_count));
+  return targets;
+}
+
+WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object) {
+  return choose_scored_target(
+      state, job, object, EvictionCost::kKeptLastCopy, {}, [](const WorkerEntry&) { return 1; }, 1);
 }
 
 WorkerEntry* choose_target_for_client(State& state, const Job& job, ObjectIndex object) {
@@ -282,46 +296,47 @@ bool has_untried_worker(State& state, const Job& job, ObjectIndex object, const 
 
 bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded, EvictionCost max_cost) {
   const Key key = job.get_key(object);
+  const CopyBenefit benefit(state, job, object, excluded);
+  // Of the holders with the best score, the one that is closest to a durable copy.
   WorkerEntry* target = nullptr;
-  WorkerEntry* neighbour = nullptr;  // It has a cache copy, on a machine that has a durable one.
+  std::tuple<int, ReplicaState, bool> target_order;
+  state.metrics.lookup_count += job.objects[object].holders.size();
   for (const WorkerIndex index : job.objects[object].holders) {
     WorkerEntry& holder = state.get_worker(index);
     const ReplicaState replica_state = holder.get_replica_state(key);
     if (index == excluded || replica_state == ReplicaState::kDurable || !state.is_safe_holder(holder)) continue;
-    if (replica_state == ReplicaState::kSyncing) return true;
-    if (shares_machine_needlessly(state, job, object, holder)) {
-      if (replica_state == ReplicaState::kCache) neighbour = &holder;
-    } else if (replica_state == ReplicaState::kCache) {
-      promote_replica(state, job, object, holder);
-      return true;
-    } else if (target == nullptr || holder.downloads.at(key).source != kNone) {
-      target = &holder;
-    }
+    const Download* download = holder.find_download(key);
+    const std::tuple order(benefit.get_score(holder), replica_state, download != nullptr && download->source != kNone);
+    if (std::get<0>(order) == 0 || order <= target_order) continue;
+    target = &holder;
+    target_order = order;
   }
-  // Evicting a required copy of what `excluded` has would only pin its other replicas there.
-  const bool evicts_required_copies = excluded != kNone && max_cost > EvictionCost::kKeptIrreplaceableLastCopy;
-  if (target == nullptr)
-    target =
-        choose_copy_target(state, job, object, max_cost,
-                           evicts_required_copies ? state.get_worker(excluded).list_replicas() : std::vector<Key>());
-  if (target == nullptr) target = neighbour;
+  const int holder_score = std::get<0>(target_order);
+  if (const int max_score = get_target_protection(state, job, object).get_score(); holder_score < max_score) {
+    // Evicting a pinned copy of what `excluded` has would only tie its other replicas to that worker.
+    const std::vector<Key> kept_keys = excluded != kNone && max_cost > EvictionCost::kKeptLastCopy
+                                           ? state.get_worker(excluded).list_replicas()
+                                           : std::vector<Key>();
+    const auto get_gain = [&](const WorkerEntry& worker) { return benefit.get_score(worker) - holder_score; };
+    if (WorkerEntry* better =
+            choose_scored_target(state, job, object, max_cost, kept_keys, get_gain, max_score - holder_score))
+      target = better;
+  }
   return target != nullptr && copy_to_target(state, job, object, *target);
 }
 
 void copy_to_peer(State& state, Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  if (!is_retained(job, object) ||
-      count_safe_copies(state, job, object, worker.index) >= get_target_copy_count(state, job, object))
-    return;
-  if (!is_move_admitted(state, job.get_size(object), worker.index) ||
-      !add_durable_copy(state, job, object, worker.index, EvictionCost::kNone))
-    request_stored_copy(state, job, object);
+  const CopySet others = collect_safe_copies(state, job, object, worker.index);
+  const Protection needed = others.predict_protection(worker).limit_to(get_required_protection(state, job, object));
+  if (!is_retained(job, object) || others.get_protection().covers(needed)) return;
+  const bool is_under_way = is_move_admitted(state, job.get_size(object), worker.index) &&
+                            add_durable_copy(state, job, object, worker.index, EvictionCost::kNone);
+  if (!is_under_way) request_stored_copy(state, job, object);
 }
 
 bool is_copy_deferred(State& state, const Job& job, ObjectIndex object) {
-  if (state.stall.released_objects.contains(job.get_key(object)) && count_safe_copies(state, job, object) > 0)
-    return true;
   // Until the remaining workers have the space, the draining one runs the tasks that release its replicas.
-  return !job.needs_two_copies(object) && has_draining_holder(state, job, object) &&
+  return !requires_protection(job, object) && has_draining_holder(state, job, object) &&
          !is_move_admitted(state, job.get_size(object), kNone);
 }
 
@@ -335,38 +350,34 @@ void queue_replication(State& state, const Job& job) {
 void replicate_object(State& state, Job& job, ObjectIndex object) {
   if (job.is_pending_result(object)) delete_abandoned_downloads(state, job, object);
   review_stored_copy(state, job, object);
-  if (job.objects[object].present_count == 0 || !is_retained(job, object) || job.is_stored_durably(object)) return;
-  // An object that cannot be recomputed does not wait for a holder that has stopped responding.
-  const uint32_t copy_count = count_durable_copies(state, job, object, [&](const WorkerEntry& holder) {
-    return state.keeps_replicas(holder) &&
-           (job.can_recompute(object) ? !holder.is_silent : state.is_responsive(holder));
-  });
-  if (copy_count >= get_target_copy_count(state, job, object)) return copy_to_second_machine(state, job, object);
-  if (job.can_recompute(object) && has_holder_with_drain_exports(state, job, object)) {
+  if (job.objects[object].present_count == 0 || !is_retained(job, object)) return;
+  const Protection protection = CopyBenefit(state, job, object).get_protection();
+  if (protection.covers(get_required_protection(state, job, object))) return;
+  const bool is_protected = requires_protection(job, object);
+  // The holder of a durable copy may still report it.
+  const bool awaits_report =
+      state.is_in_grace_period() && (!is_protected || state.now < state.started_at + state.options.lease_us / 3);
+  if (awaits_report || (!is_protected && has_holder_with_drain_exports(state, job, object))) {
     state.worklists.copy_retries.insert(job.get_key(object));
     return;
   }
-  // The holder of a durable copy may still report it.
-  const bool awaits_report = state.is_in_grace_period() &&
-                             (job.can_recompute(object) || state.now < state.started_at + state.options.lease_us / 3);
-  const bool is_required = needs_durable_copies(state, job, object);
-  const bool lacks_spare_space =
-      !is_required && copy_count > 0 && (state.now < job.next_restore_at || !has_free_copy_target(state, job, object));
-  bool is_under_way = false;
-  const bool is_leaving = has_draining_holder(state, job, object);
-  const bool has_no_lasting_peer = job.has_store() && is_leaving && do_all_workers_end_with_drain(state, job, object);
-  if (!awaits_report && !has_no_lasting_peer && !is_copy_deferred(state, job, object)) {
-    // A drain destroys nothing that a held job keeps.
-    const EvictionCost max_cost = !is_required ? EvictionCost::kNone
-                                  : is_leaving ? EvictionCost::kSpareCopy
-                                               : EvictionCost::kKeptIrreplaceableLastCopy;
-    is_under_way = !lacks_spare_space && add_durable_copy(state, job, object, kNone, max_cost);
-    if (WorkerEntry* target = is_under_way ? nullptr : find_restarting_target(state, job, object))
-      is_under_way = copy_to_target(state, job, object, *target);
-  }
-  if (!is_under_way && !awaits_report && (is_leaving || is_irreplaceable(job, object)))
-    is_under_way = request_stored_copy(state, job, object);
-  if (!is_under_way) state.worklists.copy_retries.insert(job.get_key(object));
+  // The store protects what the workers cannot. An upload also gets their copies, because it does not wait for that.
+  if (is_protected && !can_workers_protect(state, job) && request_stored_copy(state, job, object) &&
+      job.is_never_output(object))
+    return;
+  // measure_protection calls again once the workers can give more.
+  if (protection.covers(get_target_protection(state, job, object))) return;
+  // A drain, or an object that only a takeover would read, destroys nothing that a held job keeps.
+  const bool is_draining = has_draining_holder(state, job, object);
+  const EvictionCost max_cost = is_draining || (!is_protected && job.objects[object].reference_count == 0)
+                                    ? EvictionCost::kNone
+                                    : EvictionCost::kKeptLastCopy;
+  const bool has_no_lasting_peer = job.has_store() && is_draining && do_all_workers_end_with_drain(state, job, object);
+  if (!has_no_lasting_peer && !is_copy_deferred(state, job, object) &&
+      add_durable_copy(state, job, object, kNone, max_cost))
+    return;
+  if ((is_protected || is_draining) && request_stored_copy(state, job, object)) return;
+  state.worklists.copy_retries.insert(job.get_key(object));
 }
 
 }  // namespace handoff

@@ -12,15 +12,22 @@ WorkerEntry* choose_source(const State& state, const Job& job, ObjectIndex objec
 // Returns what choose_source returns, or kStoreSource if that is none or has failed and the stored copy can be
 // downloaded, or kNone.
 WorkerIndex choose_any_source(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
-// Whether a usable worker could store a further durable copy of `object` without an eviction.
+// Whether a usable worker could store a copy that adds to the protection of `object`, without an eviction.
 bool has_free_copy_target(const State& state, const Job& job, ObjectIndex object);
-// Returns a worker without a replica of `object` that has the space for one, if need be after evictions of at most
-// `max_cost`, or null. It prefers a machine that has no durable copy. The sorted `kept_keys` lose no copy of value.
-WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object,
-                                EvictionCost max_cost = EvictionCost::kKeptIrreplaceableLastCopy,
-                                std::span<const Key> kept_keys = {});
+
+// Likewise, after evictions of at most `max_cost`.
+bool can_add_copy(State& state, const Job& job, ObjectIndex object, EvictionCost max_cost);
+
+// Whether the object lacks protection, and a working peer that satisfies `may_have_space` could add to it.
+bool may_gain_copy(const State& state, const Job& job, ObjectIndex object,
+                   absl::FunctionRef<bool(const WorkerEntry&)> may_have_space);
+
+// Returns the usable workers on which a copy would add to that protection, the best first, whatever space they have.
+std::vector<WorkerIndex> list_copy_targets(const State& state, const Job& job, ObjectIndex object, size_t max_count);
+// Returns a worker without a replica of `object` that has the space for one, if need be after evictions, or null.
+WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object);
 // For an object that a client has failed to transfer for some time. Returns a worker without a replica that has space
-// for one and no recent failure with a client, or null. It evicts no last copy of an irreplaceable object.
+// for one and no recent failure with a client, or null.
 WorkerEntry* choose_target_for_client(State& state, const Job& job, ObjectIndex object);
 // Whether a worker has the object or the space for it, and no client has failed with it during or just before `streak`.
 bool has_untried_worker(State& state, const Job& job, ObjectIndex object, const FailureStreak& streak);
@@ -32,8 +39,7 @@ bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex ex
 void copy_to_peer(State& state, Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether a copy that `object` lacks must wait, because it would take the space that a task needs.
 bool is_copy_deferred(State& state, const Job& job, ObjectIndex object);
-// Orders the durable copies that `object` lacks. Those that needs_durable_copies does not ask for cost no other object
-// a copy.
+// Orders the next durable copy that `object` lacks, on a worker or in the store.
 void replicate_object(State& state, Job& job, ObjectIndex object);
 // Schedules replicate_object for each needed object of `job` that has a replica.
 void queue_replication(State& state, const Job& job);

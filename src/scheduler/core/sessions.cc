@@ -12,6 +12,7 @@
 #include "scheduler/core/journal_conflicts.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/retention.h"
 #include "scheduler/core/storage_orders.h"
 #include "scheduler/core/store_cleanup.h"
 #include "scheduler/core/takeover.h"
@@ -38,6 +39,11 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
   state.fenced_workers.erase(worker.index);
   state.stall = {};  // Its search has seen other workers.
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
+}
+
+// A `lifetime_us` of 0 means that the worker has no time limit.
+void set_lifetime(const State& state, WorkerEntry& worker, TimeUs lifetime_us) {
+  worker.lifetime_end = lifetime_us > 0 ? std::optional(state.now + lifetime_us) : std::nullopt;
 }
 
 // Whether the previous incarnation of `worker` may still run, when another one sends a Hello. If the scheduler may have
@@ -240,7 +246,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     } else if (listed_state == ReplicaState::kCache && !entry.is_cache()) {
       replace_replica(state, *job, object, worker, entry.id().attempt());
     }
-    if (entry.is_cache() || !job->can_rerun(producer) || job->replicates_outputs())
+    if (entry.is_cache() || !job->can_rerun(producer) || requires_protection(*job, object))
       state.worklists.underreplicated_objects.push_back(key);
   }
 }
@@ -286,7 +292,8 @@ void check_silence(State& state, WorkerEntry& worker) {
   if (std::exchange(worker.silence_handled_at, state.now) < worker.last_heard_at) {
     state.notify_change({Change::kWorkerChanged, 0, worker.index});
     for (const Key key : worker.list_replicas()) {
-      if (!state.get_job(key).can_recompute(get_index(key))) state.worklists.underreplicated_objects.push_back(key);
+      if (requires_protection(state.get_job(key), get_index(key)))
+        state.worklists.underreplicated_objects.push_back(key);
     }
   }
   // A Welcome waits for the journal, and a slow journal is not the worker's fault.
@@ -382,14 +389,12 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.zone_name = hello.zone();
   worker.environment = hello.environment();
   worker.environment_hash = hash_bytes(worker.environment).low;
-  worker.lifetime_end = hello.lifetime_us() > 0 ? std::optional(state.now + hello.lifetime_us()) : std::nullopt;
+  set_lifetime(state, worker, hello.lifetime_us());
   worker.cpus = hello.cpus();
   worker.memory_bytes = hello.memory_bytes();
   worker.resources.clear();
   for (const pb::ResourceCount& resource : hello.resources()) worker.resources[resource.name()] = resource.count();
   worker.configured_capacity_bytes = worker.capacity_bytes = hello.disk_limit_bytes();
-  worker.max_capacity_bytes = hello.max_disk_limit_bytes();
-  if (is_restarted) worker.space_awaited_since = 0;
   if (is_restarted) worker.health.disk_error_count = 0;
   worker.has_small_disk = worker.capacity_bytes < state.options.min_shared_disk_bytes;
   worker.last_heard_at = state.now;
@@ -445,6 +450,7 @@ void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& he
   if (heartbeat.removed_entry_count() > worker.last_heartbeat.removed_entry_count())
     state.cleanup_start_times.erase(worker.index);  // The cleanup advances, so its timeout starts again.
   worker.last_heartbeat = heartbeat;
+  set_lifetime(state, worker, heartbeat.lifetime_us());
   worker.peak_bytes_stored = std::max(worker.peak_bytes_stored, heartbeat.bytes_stored());
   if (std::exchange(worker.capacity_bytes, heartbeat.disk_limit_bytes()) < heartbeat.disk_limit_bytes()) {
     worker.configured_capacity_bytes = std::max(worker.configured_capacity_bytes, worker.capacity_bytes);

@@ -8,30 +8,57 @@
 #include "scheduler/core/commit.h"
 #include "scheduler/core/jobs.h"
 #include "scheduler/core/journal.h"
-#include "scheduler/core/mirroring.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/storage_orders.h"
 
 namespace handoff {
 namespace {
 
-// The disks of all live workers, with the draining ones.
+// The disk limits of all live workers, with the draining ones, and without temporary reductions.
 struct DiskTotals {
-  uint64_t capacity_bytes = 0;
+  uint64_t pool_bytes = 0;
   uint64_t largest_bytes = 0;
   uint64_t used_bytes = 0;
 };
 
 DiskTotals sum_disks(const State& state) {
   DiskTotals totals;
-  for (const WorkerIndex index : state.live_workers) {
+  // A worker that has replaced another has its address, and the other may not be declared lost yet.
+  absl::flat_hash_set<std::string_view> addresses;
+  for (const WorkerIndex index : state.live_workers | std::views::reverse) {
     const WorkerEntry& worker = state.get_worker(index);
-    totals.capacity_bytes += std::min(worker.capacity_bytes, kMaxDiskBytes);
-    totals.largest_bytes = std::max(totals.largest_bytes, std::min(worker.capacity_bytes, kMaxDiskBytes));
+    if (!addresses.insert(worker.data_address).second) continue;
+    const uint64_t disk_bytes = std::min(worker.configured_capacity_bytes, kMaxDiskBytes);
+    totals.pool_bytes += disk_bytes;
+    totals.largest_bytes = std::max(totals.largest_bytes, disk_bytes);
     totals.used_bytes += worker.used_bytes;
   }
   return totals;
+}
+
+// Returns the largest disks that `job` has seen, for whose return it waits. None returns to a local run.
+DiskTotals get_seen_disks(const State& state, const Job& job, DiskTotals disks) {
+  if (state.options.has_fixed_workers) return disks;
+  // A worker that was lost just before the submit counts for one absence timeout.
+  const uint64_t lost_bytes = get_largest_lost_disk_bytes(state);
+  disks.pool_bytes = std::max({disks.pool_bytes, job.totals.max_pool_bytes(), lost_bytes});
+  disks.largest_bytes = std::max({disks.largest_bytes, job.totals.max_disk_bytes(), lost_bytes});
+  return disks;
+}
+
+bool has_seen_larger_disks(const State& state, const Job& job, const DiskTotals& disks) {
+  const DiskTotals seen = get_seen_disks(state, job, disks);
+  return seen.pool_bytes > disks.pool_bytes || seen.largest_bytes > disks.largest_bytes;
+}
+
+// Whether a failure would delete an output of rerun=never, and a larger worker may join. Linear in the job.
+bool must_keep_outputs(const State& state, const Job& job) {
+  return job.booking.has_never_task && !state.options.has_fixed_workers &&
+         std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
+           return job.is_never_output(object) && job.has_copy(object) && is_retained(job, object);
+         });
 }
 
 // Admission covers no task that takes over half of a disk unannounced.
@@ -41,33 +68,24 @@ bool is_oversized(const State& state, const Job& job, TaskIndex task) {
              std::max<uint64_t>(job.graph->get_settings(task).disk_hint_bytes, state.admission.largest_disk_bytes / 2);
 }
 
-// Whether the job's first open task is oversized and has 99% of the largest disk, so that no other job can help it.
-bool has_outgrown_disks(const State& state, const Job& job) {
+// Whether the job's first open task is oversized and has 99% of a disk of `largest_bytes`, so that no other job can
+// help.
+bool has_outgrown_disks(const State& state, const Job& job, uint64_t largest_bytes) {
   const TaskIndex task = get_front_task(job);
   return is_oversized(state, job, task) && std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
            const WorkerEntry& worker = state.get_worker(index);
            const uint64_t present_bytes = count_input_bytes(job, task) - get_sandbox_input_bytes(job, task) -
                                           count_absent_bytes(job, task, worker);
            return state.is_usable(worker) && worker.can_fit(job.get_demand(task)) &&
-                  worker.get_free_bytes() + present_bytes >= sum_disks(state).largest_bytes / 100 * 99;
+                  worker.get_free_bytes() + present_bytes >= largest_bytes / 100 * 99;
          });
 }
 
-bool lacks_copy_target(State& state, Job& job, ObjectIndex object) {
-  const auto is_durable = [&](WorkerIndex holder) {
-    return state.get_worker(holder).get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
-  };
-  return needs_durable_copies(state, job, object) && !has_required_copies(state, job, object) &&
-         std::ranges::all_of(job.objects[object].holders, is_durable) &&
-         choose_copy_target(state, job, object) == nullptr;
-}
-
-std::vector<Job*> list_jobs_that_wait_for_space(State& state) {
-  std::vector<Job*> jobs = state.list_live_jobs();
-  std::erase_if(jobs, [&](Job* job) {
-    return job->counts.open_task_count == 0 || job->is_stopped || !waits_for_space(state, *job);
-  });
-  return jobs;
+// Whether the job would not fit `disks` even if it were alone.
+bool exceeds_disks(const State& state, const Job& job, const DiskTotals& disks) {
+  return has_outgrown_disks(state, job, disks.largest_bytes) ||
+         (job.collectable_results.empty() && !job.has_store() &&
+          std::cmp_greater(estimate_single_copy_peak(job), disks.pool_bytes));
 }
 
 std::string describe_shortage(const State& state, const Job& job) {
@@ -83,13 +101,14 @@ std::string describe_shortage(const State& state, const Job& job) {
                         format_size(count_input_bytes(job, task)), hint_bytes > min_bytes ? "" : "more than ",
                         format_size(std::max(hint_bytes, min_bytes)))
       : job.is_skipped(task) ? fmt::format("the upload of {}, which --resume kept, finds no space", name)
+      : job.is_upload(task)  ? fmt::format("the upload of {} needs {}", name, format_size(output_bytes))
                              : fmt::format("the outputs of {} cannot be recomputed and need two copies of {}", name,
                                            format_size(output_bytes));
   const DiskTotals disks = sum_disks(state);
   return fmt::format(
       "{}; {} workers hold {} that is still needed, with disk limits of {} in all and {} at most. Raise "
-      "--disk-limit or add workers",
-      need, state.live_workers.size(), format_size(disks.used_bytes), format_size(disks.capacity_bytes),
+      "--disk-limit, add workers, or submit the job with the key `store`",
+      need, state.live_workers.size(), format_size(disks.used_bytes), format_size(disks.pool_bytes),
       format_size(disks.largest_bytes));
 }
 
@@ -101,11 +120,11 @@ void fail_for_space(State& state, Job& job) {
 
 // Fails each ready task that would exceed an empty disk. Returns whether there was one.
 bool fail_unfit_tasks(State& state, Job& job) {
-  const uint64_t largest_bytes = sum_disks(state).largest_bytes;
+  const uint64_t largest_bytes = get_seen_disks(state, job, sum_disks(state)).largest_bytes;
   bool has_failed = false;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
-    if (!job.tasks[task].is_ready || !fits_any_worker(state, job, task) ||
-        count_input_bytes(job, task) + job.get_row(task).min_disk_bytes <= largest_bytes) {
+    if (!job.tasks[task].is_ready || count_input_bytes(job, task) + job.get_row(task).min_disk_bytes <= largest_bytes ||
+        !fits_any_worker(state, job, task)) {
       continue;
     }
     fail_oversized_task(state, job, task);
@@ -116,7 +135,7 @@ bool fail_unfit_tasks(State& state, Job& job) {
 
 // Gives up each upload that would exceed an empty disk, so that only its consumers fail. Returns whether there was one.
 bool fail_unfit_uploads(State& state, Job& job) {
-  const uint64_t largest_bytes = sum_disks(state).largest_bytes;
+  const uint64_t largest_bytes = get_seen_disks(state, job, sum_disks(state)).largest_bytes;
   const size_t count = job.uploads.unplaced.size();
   absl::erase_if(job.uploads.unplaced, [&](const auto& entry) {
     const ObjectIndex object = entry.second;
@@ -145,158 +164,79 @@ bool delete_rewritten_outputs(State& state, Job& job) {
   return true;
 }
 
-// Whether `object` is irreplaceable, and stored only for reruns.
-bool is_held_for_reruns(const Job& job, ObjectIndex object) {
-  const Object& entry = job.objects[object];
-  return entry.reference_count == 0 && entry.hold_count > 0 && entry.present_count > 0 && !job.can_recompute(object);
-}
-
-// Whether the job stores objects that no stall evicts while its reruns are open. Linear in the job.
-bool has_reserved_rollback_inputs(const State& state, const Job& job) {
-  return std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
-    const Object& entry = job.objects[object];
-    return entry.reference_count == 0 && entry.present_count > 0 && is_reserved_for_rollback(state, job, object);
-  });
-}
-
-// Returns whether the job stores irreplaceable objects only for reruns, and now mirrors its outputs instead.
-bool start_mirroring(State& state, Job& job) {
-  const auto objects = std::views::iota(ObjectIndex{0}, job.graph->get_object_count());
-  const auto is_held = [&](ObjectIndex object) { return is_held_for_reruns(job, object); };
-  if (job.totals.mirrors_outputs() || state.admission.copy_count == 1 || std::ranges::none_of(objects, is_held))
-    return false;
-  add_job_event(state, job, "mirroring", kNone,
-                "the disks are full, so from now on every needed output has two copies, and input files and outputs "
-                "with rerun=never stay only until the outputs that derive from them have those");
-  state.change_totals(job).set_mirrors_outputs(true);
-  job.has_failed_search = false;
-  // Copies of what derives from the held objects release those, so they get the remaining space first.
-  std::vector<bool> is_derived(job.tasks.size());
-  for (const TaskIndex task : job.plan->task_order) {
-    is_derived[task] = job.can_rerun(task) && std::ranges::any_of(job.get_inputs(task), [&](ObjectIndex input) {
-                         return is_held(input) || is_derived[job.graph->get_producer(input)];
-                       });
-    if (!is_derived[task]) continue;
-    for (const ObjectIndex output : job.get_outputs(task)) replicate_object(state, job, output);
-  }
-  queue_replication(state, job);
-  return true;
-}
-
-// Returns whether the job had copied its outputs in expectation of mirroring, and has now stopped.
-bool release_early_copies(State& state, Job& job) {
-  if (!job.booking.has_output_copies || job.mirrors_outputs() || job.bytes_stored == 0) return false;
-  suspend_output_copies(state, job);
-  job.has_failed_search = false;
-  return true;
-}
-
-bool risk_never_outputs(State& state, Job& job) {
-  if (!protects_never_outputs(state, job)) return false;
-  add_job_event(state, job, "disks_full", kNone,
-                "the disks are still full, so that also applies to the outputs with rerun=never");
-  job.has_failed_search = false;
-  return job.risks_never_outputs = true;
-}
-
 // A hint may be too high.
 bool undercut_hints(State& /*state*/, Job& job) {
   const TaskIndex task = get_front_task(job);
   return job.tasks[task].is_ready && job.graph->get_settings(task).disk_hint_bytes > job.get_row(task).min_disk_bytes &&
-         !std::exchange(job.may_undercut_hints, true);
+         !std::exchange(job.stall.may_undercut_hints, true);
 }
 
-bool risk_rollback_inputs(State& state, Job& job) {
-  if (!protects_rollback_inputs(state, job)) return false;
-  // A local run gives up even outputs of rerun=never, so it first tries the free space.
-  if (state.options.has_fixed_workers && job.booking.has_never_task && undercut_hints(state, job)) return true;
-  job.has_failed_search = false;
-  return job.space_wait.risks_rollback_inputs = true;
+// A task with rerun=never should not be killed for space and repeated, so the store is tried first.
+bool undercut_hints_of_rerunnable_task(State& state, Job& job) {
+  return job.can_rerun(get_front_task(job)) && undercut_hints(state, job);
+}
+
+// The space that a job lacks may be held by another job, which has a store.
+bool allow_spills(State& state, Job& job) {
+  return std::ranges::any_of(state.live_jobs | std::views::values, &Job::has_store) &&
+         !std::exchange(job.stall.may_spill, true);
 }
 
 // Returns whether `take_step` applied to any of `jobs`.
-bool apply_step(State& state, const std::vector<Job*>& jobs, bool (*take_step)(State&, Job&)) {
+bool apply_step(State& state, std::span<Job* const> jobs, bool (*take_step)(State&, Job&)) {
   bool has_applied = false;
   for (Job* job : jobs) has_applied |= take_step(state, *job);
   return has_applied;
 }
 
-// Whether a collector could free over `max_bytes`.
-bool has_results_over(const State& state, uint64_t max_bytes) {
-  uint64_t bytes = 0;
+// Whether a collector could free over 1% of the largest disk.
+bool has_large_results(const State& state) {
+  int64_t spare_bytes = state.admission.largest_disk_bytes / 100;
   return std::ranges::any_of(state.live_jobs | std::views::values, [&](const Job* job) {
-    return std::ranges::any_of(job->collectable_results,
-                               [&](ObjectIndex result) { return (bytes += job->get_size(result)) > max_bytes; });
+    return std::ranges::any_of(job->collectable_results, [&](ObjectIndex result) {
+      return (spare_bytes -= static_cast<int64_t>(job->get_size(result))) < 0;
+    });
   });
 }
 
-bool has_large_results(const State& state) { return has_results_over(state, sum_disks(state).largest_bytes / 100); }
-
-uint64_t count_bytes_held_for_reruns(const Job& job) {
-  uint64_t bytes = 0;
-  for (ObjectIndex object = 0; object < job.objects.size(); ++object)
-    bytes += is_held_for_reruns(job, object) ? job.get_size(object) : 0;
-  return bytes;
-}
-
-// Leaves the shortage to a collector if that frees more than mirroring would.
-bool start_mirroring_unless_results_are_larger(State& state, Job& job) {
-  return !(has_large_results(state) && has_results_over(state, count_bytes_held_for_reruns(job))) &&
-         start_mirroring(state, job);
-}
-
-bool fits_one_disk(const State& state, const Job& job) {
-  const int64_t peak_bytes =
-      std::min(estimate_single_copy_peak(job), estimate_single_copy_peak(job, /*is_whole_job=*/true));
-  return std::cmp_less_equal(peak_bytes, sum_disks(state).largest_bytes);
-}
-
-// Whether the job can go on only with a larger worker or a client.
-bool awaits_worker_or_client(const State& state, const Job& job) {
-  if (job.counts.open_task_count == 0 || job.is_stopped) return !job.collectable_results.empty();
-  const TaskIndex task = get_front_task(job);
-  if (job.is_skipped(task)) return state.now - job.uploads.last_request_at > state.options.lease_us;
-  return job.tasks[task].is_ready && !fits_any_worker(state, job, task);
-}
-
-// Has a job that waits for a worker or a client mirror, if that frees space. It still survives the loss of one worker.
-bool yield_space(State& state, Job& job) {
-  if (state.admission.copy_count == 1 || !job.booking.has_irreplaceable_output || !awaits_worker_or_client(state, job))
-    return false;
-  uint64_t single_copy_bytes = 0;
-  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
-    const Object& entry = job.objects[object];
-    if (entry.reference_count > 0 && entry.present_count == 1) single_copy_bytes += job.get_size(object);
-  }
-  return single_copy_bytes < count_bytes_held_for_reruns(job) && start_mirroring(state, job);
-}
-
-// Returns whether any job that holds space outside `waiting_jobs` has yielded some to a job that fits.
-bool reclaim_space_of_other_jobs(State& state, const std::vector<Job*>& waiting_jobs) {
-  std::vector<Job*> others = state.list_live_jobs();
-  std::erase_if(others,
-                [&](Job* job) { return job->booking.held_bytes == 0 || std::ranges::count(waiting_jobs, job) > 0; });
-  // Without a failed search or a blocked save, only the margins of admission are lacking.
-  const auto must_run = [&](Job* job) {
-    return (job->has_failed_search || is_front_save_blocked(state, *job)) && job->collectable_results.empty() &&
-           fits_one_disk(state, *job);
-  };
-  return !others.empty() && std::ranges::any_of(waiting_jobs, must_run) && apply_step(state, others, yield_space);
+// Whether a job outside `waiting_jobs` holds space that it will release once a worker, a client or a delay lets it go
+// on. The search has already allowed for the jobs that are running.
+bool has_other_blocked_holder(const State& state, std::span<Job* const> waiting_jobs) {
+  return std::ranges::any_of(state.live_jobs | std::views::values, [&](Job* job) {
+    return job->booking.held_bytes > 0 && job->counts.open_task_count > 0 && job->activity_count == 0 &&
+           std::ranges::count(waiting_jobs, job) == 0;
+  });
 }
 
 // Whether every job that holds space waits for more, and no collector can free any.
-bool is_deadlocked(const State& state, const std::vector<Job*>& waiting_jobs) {
+bool is_deadlocked(const State& state, std::span<Job* const> waiting_jobs) {
   return std::ranges::all_of(state.live_jobs | std::views::values, [&](Job* job) {
-    return job->collectable_results.empty() &&
+    return job->collectable_results.empty() && !awaits_storage(*job) &&
            (job->booking.held_bytes == 0 || std::ranges::count(waiting_jobs, job) > 0);
   });
 }
 
-// Whether a job outside `waiting_jobs` holds space that its open tasks may release.
-bool has_other_unfinished_holder(const State& state, const std::vector<Job*>& waiting_jobs) {
-  return std::ranges::any_of(state.live_jobs | std::views::values, [&](Job* job) {
-    return job->booking.held_bytes > 0 && job->counts.open_task_count > 0 && std::ranges::count(waiting_jobs, job) == 0;
+// The last step. Returns whether a task or a job has failed.
+bool fail_hopeless_job(State& state, std::span<Job* const> waiting_jobs) {
+  std::vector<Job*> jobs;
+  std::ranges::copy_if(waiting_jobs, std::back_inserter(jobs),
+                       [&](Job* job) { return !awaits_storage(*job) && !must_keep_outputs(state, *job); });
+  if (apply_step(state, jobs, fail_unfit_tasks) || apply_step(state, jobs, fail_unfit_uploads)) return true;
+  const DiskTotals disks = sum_disks(state);
+  const bool has_deadlock = is_deadlocked(state, waiting_jobs);
+  std::erase_if(jobs, [&](const Job* job) {
+    if (exceeds_disks(state, *job, get_seen_disks(state, *job, disks))) return false;
+    if (!has_deadlock) return true;
+    // A job that is alone and cannot go on exceeds the present pool.
+    if (job->booking.held_bytes == state.admission.held_bytes) return has_seen_larger_disks(state, *job, disks);
+    return job->booking.held_bytes == 0 || get_largest_lost_disk_bytes(state) > 0;
   });
+  if (jobs.empty()) return false;
+  // An oversized task fails first, and otherwise the job that frees the most for the others.
+  fail_for_space(state, *std::ranges::max(jobs, {}, [&](const Job* job) {
+                   return std::pair(is_oversized(state, *job, get_front_task(*job)), job->booking.held_bytes);
+                 }));
+  return true;
 }
 
 }  // namespace
@@ -316,75 +256,21 @@ uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& w
   return bytes;
 }
 
-bool has_redundancy(const State& state, const Job& job) {
-  const auto is_pinned = [&](Key key) {
-    return get_job_id(key) == job.get_id() && is_pinned_for_rollback(job, get_index(key));
-  };
-  return !job.is_short_of_space && ((job.booking.has_irreplaceable_output && job.bytes_stored > 0) ||
-                                    std::ranges::any_of(state.worklists.retained_objects, is_pinned));
-}
-
-bool allow_required_evictions(State& state, Job& job) {
-  if (!has_redundancy(state, job)) return false;
-  add_job_event(state, job, "disks_full", kNone,
-                "the disks are full, so from now on a second copy, or a file that only a rerun would read, yields to a "
-                "task that has no other space. Second copies are restored when there is room");
-  job.has_failed_search = false;
-  // What it holds for reruns may now be deleted, so only mirroring can protect it again.
-  if (job.booking.has_irreplaceable_output) {
-    state.change_totals(job).set_mirrors_outputs(true);
-    queue_replication(state, job);
-  }
-  return job.is_short_of_space = true;
-}
-
-bool is_front_save_blocked(State& state, Job& job) {
+std::optional<ObjectIndex> find_blocked_output(State& state, Job& job) {
   const TaskIndex front = get_front_task(job);
-  return job.get_row(front).state == TaskState::kSaving &&
-         std::ranges::any_of(job.get_outputs(front),
-                             [&](ObjectIndex output) { return lacks_copy_target(state, job, output); });
+  if (job.get_row(front).state != TaskState::kSaving || job.can_rerun(front)) return std::nullopt;
+  // Such a task waits for the store or for a worker, and not for space.
+  if (!job.is_upload(front) && (job.has_store() || job.awaits_protection)) return std::nullopt;
+  for (const ObjectIndex output : job.get_outputs(front)) {
+    if (!is_saved(state, job, output) && !can_add_copy(state, job, output, EvictionCost::kKeptLastCopy)) return output;
+  }
+  return std::nullopt;
 }
 
 bool waits_for_space(State& state, Job& job) {
+  if (job.counts.open_task_count == 0 || job.is_stopped) return false;
   const TaskIndex front = get_front_task(job);
-  return is_front_save_blocked(state, job) || (job.tasks[front].is_ready && fits_any_worker(state, job, front));
-}
-
-bool protects_never_outputs(const State& state, const Job& job) {
-  return job.is_short_of_space && job.booking.has_never_task && !job.risks_never_outputs &&
-         state.admission.copy_count > 1 && job.bytes_stored > 0;
-}
-
-bool must_finish(const State& state, const Job& job) { return has_one_machine(state) || fits_one_disk(state, job); }
-
-bool protects_rollback_inputs(const State& state, const Job& job) {
-  if (!job.is_short_of_space || job.space_wait.risks_rollback_inputs) return false;
-  return std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
-    const Object& entry = job.objects[object];
-    return entry.reference_count == 0 && entry.present_count > 0 && may_be_rollback_input(job, object) &&
-           can_release_copy(state, job, object);
-  });
-}
-
-std::vector<TaskIndex> list_early_reruns(const State& state, const Job& job, size_t max_count) {
-  std::vector<TaskIndex> tasks;
-  if (!job.is_short_of_space && !job.mirrors_outputs()) return tasks;
-  std::optional<int64_t> spare_bytes;
-  for (const TaskIndex task : job.plan->task_order | std::views::drop(job.booking.front_rank)) {
-    if (!job.tasks[task].is_ready || !job.get_row(task).has_committed() ||
-        job.components[job.tasks[task].component].open_rerun_count == 0 || !fits_any_worker(state, job, task))
-      continue;
-    if (!spare_bytes) {
-      spare_bytes = state.admission.capacity_bytes - (state.admission.held_bytes - job.booking.held_bytes) -
-                    estimate_single_copy_peak(job);
-    }
-    uint64_t kept_bytes = 0;
-    for (const ObjectIndex output : job.get_outputs(task))
-      kept_bytes += job.objects[output].reference_count > 0 ? job.get_size(output) : 0;
-    if (std::cmp_less_equal(kept_bytes, *spare_bytes)) tasks.push_back(task);
-    if (tasks.size() == max_count) break;
-  }
-  return tasks;
+  return find_blocked_output(state, job) || (job.tasks[front].is_ready && fits_any_worker(state, job, front));
 }
 
 bool is_collection_useless(State& state) {
@@ -399,106 +285,62 @@ bool is_collection_useless(State& state) {
   return std::ranges::none_of(state.list_live_jobs(), [&](Job* job) {
     if (job->counts.open_task_count == 0 || job->is_stopped) return false;
     const TaskIndex front = get_front_task(*job);
-    if (is_front_save_blocked(state, *job)) return true;
+    if (find_blocked_output(state, *job)) return true;
     const bool may_start = job->is_upload(front) || (job->tasks[front].is_ready && fits_any_worker(state, *job, front));
     return may_start && is_admitted_after_release(state, *job, front, result_bytes);
   });
 }
 
-bool unblock_saving_tasks(State& state) {
-  for (const Key key : state.saving_tasks) {
-    Job& job = state.get_job(key);
-    const TaskIndex task = get_index(key);
-    if (job.can_rerun(task)) continue;
-    bool can_finish = true;
-    for (const ObjectIndex output : job.get_outputs(task)) {
-      if (is_saved(state, job, output)) continue;
-      const bool has_one_copy = count_safe_copies(state, job, output) == 1;
-      const bool is_blocked = has_one_copy && lacks_copy_target(state, job, output);
-      // That search may have evicted a copy that is redundant only while a drain is paused. Unless the output takes the
-      // space now, the drain restores that copy.
-      const bool must_copy_now = has_one_copy && state.stall.is_last_resort && !has_required_copies(state, job, output);
-      const EvictionCost max_cost = job.is_never_output(output) ? EvictionCost::kFileCopy : EvictionCost::kMirrorCopy;
-      if ((is_blocked || must_copy_now) && add_durable_copy(state, job, output, kNone, max_cost)) return true;
-      can_finish &= is_blocked && can_release_copy(state, job, output);
+void record_largest_disks(State& state) {
+  if (state.live_jobs.empty()) return;
+  const DiskTotals disks = sum_disks(state);
+  bool has_changed = false;
+  for (Job* job : state.live_jobs | std::views::values) {
+    if (disks.pool_bytes <= job->totals.max_pool_bytes() && disks.largest_bytes <= job->totals.max_disk_bytes())
+      continue;
+    pb::JobTotals& totals = state.change_totals(*job);
+    totals.set_max_pool_bytes(std::max(totals.max_pool_bytes(), disks.pool_bytes));
+    totals.set_max_disk_bytes(std::max(totals.max_disk_bytes(), disks.largest_bytes));
+    has_changed = true;
+  }
+  if (has_changed) record_changed_totals(state);
+}
+
+bool exceeds_every_disk(const State& state, const Job& job, TaskIndex task) {
+  const uint64_t bytes = count_input_bytes(job, task) + job.get_row(task).min_disk_bytes;
+  return std::cmp_greater(bytes, state.admission.largest_limit_bytes) && !state.is_in_grace_period() &&
+         !has_absent_worker(state) && bytes > get_seen_disks(state, job, sum_disks(state)).largest_bytes &&
+         !must_keep_outputs(state, job);
+}
+
+std::string describe_space_wait(const State& state, const Job& job) {
+  std::string note = "waiting for disk space";
+  if (const int64_t other_bytes = state.admission.held_bytes - job.booking.held_bytes; other_bytes > 0)
+    note += fmt::format(", of which other jobs hold {}", format_size(static_cast<uint64_t>(other_bytes)));
+  // The linear scans are spared while the job merely waits for its turn.
+  if (job.stall.exhausted_at != 0) {
+    const DiskTotals disks = sum_disks(state);
+    if (must_keep_outputs(state, job)) {
+      note += ", to keep its outputs with rerun=never";
+    } else if (has_seen_larger_disks(state, job, disks)) {
+      const DiskTotals seen = get_seen_disks(state, job, disks);
+      note += fmt::format(", because the workers have had disk limits of {} in all and {} at most",
+                          format_size(seen.pool_bytes), format_size(seen.largest_bytes));
     }
-    if (!can_finish) continue;
-    mark_saved(state, job, task);
-    return true;
   }
-  return false;
+  return fmt::format("{}: {}", note, describe_shortage(state, job));
 }
 
-void describe_shortages(State& state) {
-  state.stall.space_notes.clear();
-  for (const Job* job : list_jobs_that_wait_for_space(state)) {
-    const auto other_bytes = static_cast<uint64_t>(state.admission.held_bytes - job->booking.held_bytes);
-    state.stall.space_notes[job->get_id()] = fmt::format(
-        "waiting for disk space{}{}: {}",
-        other_bytes > 0 ? fmt::format(", of which other jobs hold {}", format_size(other_bytes)) : "",
-        protects_never_outputs(state, *job)         ? ", to keep two copies of the outputs with rerun=never"
-        : has_reserved_rollback_inputs(state, *job) ? ", to keep the outputs with rerun=never that a rollback may read"
-                                                    : "",
-        describe_shortage(state, *job));
-  }
-}
-
-bool mirror_waiting_jobs(State& state) {
-  return apply_step(state, list_jobs_that_wait_for_space(state), start_mirroring_unless_results_are_larger);
-}
-
-bool resolve_shortage(State& state, bool may_fail) {
-  const std::vector<Job*> jobs = list_jobs_that_wait_for_space(state);
-  if (jobs.empty()) return false;
-  if ((may_fail && (apply_step(state, jobs, fail_unfit_tasks) || apply_step(state, jobs, fail_unfit_uploads))) ||
-      mirror_waiting_jobs(state))
-    return true;
-  const bool awaits_collector = has_large_results(state);
-  if (!awaits_collector && (apply_step(state, jobs, release_early_copies) ||
-                            apply_step(state, state.list_live_jobs(), release_early_copies) ||
-                            apply_step(state, jobs, allow_required_evictions))) {
-    return true;
-  }
-  if (reclaim_space_of_other_jobs(state, jobs) || (!awaits_collector && apply_step(state, jobs, risk_rollback_inputs)))
-    return true;
-
-  // Further steps need proof: a deadlock, or a job that would not fit even if it were alone.
-  const auto is_hopeless = [&](const Job* job) {
-    return has_outgrown_disks(state, *job) ||
-           (job->collectable_results.empty() &&
-            std::cmp_greater(estimate_single_copy_peak(*job), sum_disks(state).capacity_bytes));
-  };
-  const bool awaits_lost_worker = std::ranges::any_of(jobs, [&](const Job* job) {
-    const TaskIndex front = get_front_task(*job);
-    return job->tasks[front].is_ready && has_larger_lost_disk(state, job->get_demand(front));
-  });
-  std::vector<Job*> blocked_jobs = jobs;
-  if (is_deadlocked(state, jobs)) {
-    // The return of a crashed worker with a larger disk may end the deadlock without that risk.
-    const bool may_risk =
-        !awaits_lost_worker &&
-        std::cmp_less_equal(get_largest_lost_disk_bytes(state), state.admission.largest_limit_bytes) &&
-        std::ranges::any_of(jobs, [&](const Job* job) { return must_finish(state, *job); });
-    if (apply_step(state, jobs, delete_rewritten_outputs) || (may_risk && apply_step(state, jobs, risk_never_outputs)))
-      return true;
-    if (apply_step(state, jobs, undercut_hints)) return true;
-    const auto keeps_never_outputs = [&](const Job* job) {
-      return protects_never_outputs(state, *job) || has_reserved_rollback_inputs(state, *job);
-    };
-    if (std::ranges::any_of(jobs, keeps_never_outputs)) std::erase_if(blocked_jobs, std::not_fn(is_hopeless));
-  } else {
-    if (!awaits_collector && !has_other_unfinished_holder(state, jobs) && apply_step(state, jobs, undercut_hints))
-      return true;
-    std::erase_if(blocked_jobs, std::not_fn(is_hopeless));
-    if (apply_step(state, blocked_jobs, delete_rewritten_outputs) || apply_step(state, blocked_jobs, undercut_hints))
-      return true;
-  }
-  if (!may_fail || awaits_lost_worker || blocked_jobs.empty()) return false;
-  // An oversized task fails first, and otherwise the job that frees the most for the others.
-  fail_for_space(state, *std::ranges::max(blocked_jobs, {}, [&](const Job* job) {
-                   return std::pair(is_oversized(state, *job, get_front_task(*job)), job->booking.held_bytes);
-                 }));
-  return true;
+bool resolve_shortage(State& state, std::span<Job* const> jobs, bool may_fail) {
+  // The steps that may waste work are left out while a collector or another job may still release enough space.
+  const bool may_gain_space = has_large_results(state) || has_other_blocked_holder(state, jobs);
+  const DiskTotals disks = sum_disks(state);
+  std::vector<Job*> blocked_jobs;
+  std::ranges::copy_if(jobs, std::back_inserter(blocked_jobs),
+                       [&](const Job* job) { return !may_gain_space || exceeds_disks(state, *job, disks); });
+  return apply_step(state, blocked_jobs, delete_rewritten_outputs) ||
+         apply_step(state, blocked_jobs, undercut_hints_of_rerunnable_task) || apply_step(state, jobs, allow_spills) ||
+         apply_step(state, blocked_jobs, undercut_hints) || (may_fail && fail_hopeless_job(state, jobs));
 }
 
 }  // namespace handoff

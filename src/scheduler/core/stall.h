@@ -1,5 +1,6 @@
-// Liveness without the policy. While nothing runs or moves, the core itself starts the next task of the serial order,
-// and moves objects to make space for it. If that fails too, shortage.h decides.
+// A job is stalled while it has no attempt or transfer. The core then starts the next task of its serial order by
+// itself, and moves objects to make space for it, so that liveness does not depend on the policy. If that fails too,
+// shortage.h decides.
 #pragma once
 
 #include "scheduler/core/state.h"

@@ -17,6 +17,7 @@
 #include "scheduler/core/metrics.h"
 #include "scheduler/core/options.h"
 #include "scheduler/core/outbox.h"
+#include "scheduler/core/protection.h"
 #include "scheduler/core/removed_jobs.h"
 #include "scheduler/core/worker_entry.h"
 
@@ -43,32 +44,31 @@ struct AdmissionState {
   absl::btree_set<JobId> outdated_profiles;                 // Their size estimates have changed.
   absl::btree_set<JobId> rebuilding_profiles;               // Some of their tasks are booked with earlier estimates.
   int64_t held_bytes = 0;                                   // The sums over the live jobs.
-  int64_t output_copy_bytes = 0;
+  int64_t second_copy_bytes = 0;
   int64_t future_bytes = 0;
   uint64_t max_output_bytes = 0;
   int64_t capacity_bytes = 0;  // What the disks can hold however the objects are placed now.
   int64_t largest_disk_bytes = 0;
-  int64_t largest_limit_bytes = 0;    // The largest disk without temporary reductions, such as overdue deletes.
-  int64_t mirror_capacity_bytes = 0;  // Of objects with two copies, counted once.
+  int64_t largest_limit_bytes = 0;  // The largest disk without temporary reductions, such as overdue deletes.
   int64_t copy_count = 2;
 };
 
-// The core's own search for a task that can run, while nothing does.
+// The core's own search for a task of a stalled job that can run.
 struct StallState {
   TimeUs idle_since = 0;
   TimeUs search_started_at = 0;
   TimeUs next_search_at = 0;
-  TimeUs exhausted_at = 0;  // Non-zero: then the last candidate failed.
+  bool is_exhausted = false;   // A search has failed.
+  bool is_concurrent = false;  // Other jobs were running when the search started.
   std::deque<std::pair<Key, WorkerIndex>> candidates;
-  bool is_forcing = false;       // The search ignores admission.
-  bool is_making_space = false;  // For the first candidate. Meanwhile the policy's commands are refused.
-  bool is_last_resort = false;   // The search may evict required copies, and use draining workers.
-  bool has_waited = false;       // A candidate failed for a reason that may pass.
+  bool is_forcing = false;  // The search ignores admission.
+  bool is_making_space =
+      false;  // For the first candidate. Meanwhile the policy's commands are refused, unless `is_concurrent`.
+  bool is_last_resort = false;  // The search may undercut hints, evict pinned outputs, and use draining workers.
+  bool has_waited = false;      // A candidate failed for a reason that may pass.
   // Since the last attempt started. The policy may not repeat these, so its transfers end and the search can begin.
   absl::btree_set<std::pair<Key, WorkerIndex>> evicted_replicas;
   absl::btree_set<std::pair<Key, WorkerIndex>> moved_replicas;
-  absl::btree_set<Key> released_objects;  // They have lost a copy of value to an eviction, and do not get it back yet.
-  absl::btree_map<JobId, std::string> space_notes;  // What the jobs wait for, once a search has failed.
 };
 
 // See absences.h.
@@ -95,6 +95,7 @@ struct State {
   SchedulerMetrics metrics;
   Worklists worklists;
   AdmissionState admission;
+  ClusterProtection protection;
   StallState stall;
   StorageState storage;
 
@@ -141,10 +142,9 @@ struct State {
   uint64_t target_choice_count = 0;
   bool is_mass_silence = false;
 
-  // Non-zero: since then a job has waited for space, some worker has been absent, and no attempt has started.
-  // Unlike `stall`, it outlasts changes of the set of workers.
-  TimeUs absence_wait_started_at = 0;
-
+  // Unlike `stall`, these outlast the start of an attempt.
+  TimeUs next_concurrent_search_at = 0;
+  TimeUs next_stall_note_at = 0;
   TimeUs started_at = 0;
   TimeUs last_tick_at = 0;
   TimeUs last_slow_tick_at = 0;
@@ -194,6 +194,11 @@ struct State {
   bool keeps_replicas(const WorkerEntry& worker) const { return worker.keeps_replicas() || is_drain_paused(worker); }
   bool can_take_replicas(const WorkerEntry& worker) const { return is_usable(worker) || is_drain_paused(worker); }
 
+  void count_activity(Job& job, int sign) {
+    activity_count += sign;
+    job.activity_count += sign;
+    job.stall.last_active_at = now;
+  }
   void notify_change(const Change& change) { changes.push_back(change); }
   void notify_load(WorkerEntry& worker) {
     if (!std::exchange(worker.is_changed, true)) changed_workers.push_back(worker.index);

@@ -35,6 +35,8 @@ void count_order(State& state, WorkerEntry& worker, const StorageOrder& order, i
   }
   Job* job = state.find_live_job(get_job_id(order.key));
   if (job == nullptr) return;
+  job->activity_count += sign;
+  job->stall.last_active_at = state.now;
   LinkLoad& load = edit_queue(state, *job, order.kind, worker.index).load;
   load.transfer_count += sign;
   load.active_bytes += sign * order.size_bytes;

@@ -54,12 +54,9 @@ class SourceFinder {
       for (const TaskIndex task : job_.graph->get_topological_order()) {
         if (sources_[task] != kNone && !has_same_inputs(task)) sources_[task] = kNone;
       }
-    } while (exclude_lost_irreplaceable_tasks() || exclude_unadmitted_tasks());
+    } while (exclude_lost_never_tasks() || exclude_unadmitted_tasks());
     return sources_;
   }
-
-  // Whether find_sources has adopted a task although would_separate_log_readers holds for its certain rerun.
-  bool must_rerun_log_readers() const { return must_rerun_log_readers_; }
 
  private:
   void match_fingerprints() {
@@ -105,22 +102,10 @@ class SourceFinder {
     return std::ranges::equal(job_.graph->get_inputs(task), held_job_.graph->get_inputs(sources_[task]), is_same);
   }
 
-  // With one copy, the first lost worker could fail the new job. That risk is taken only while the second copy is under
-  // way, or while a restart hides which copies exist.
-  bool can_adopt_irreplaceable_output(ObjectIndex held_output) const {
-    const auto has_pending_copy = [&](WorkerIndex index) {
-      const WorkerEntry& holder = state_.get_worker(index);
-      const Download* download = holder.find_download(held_job_.get_key(held_output));
-      return state_.is_source(holder) &&
-             (download != nullptr ? download->source != kNone : holder.record.is_draining());
-    };
-    const bool awaits_absent_worker = held_job_.objects[held_output].holders.empty()
-                                          ? may_have_absent_replica(state_, held_job_, held_output)
-                                          : has_absent_holder(state_, held_job_);
-    return has_required_copies(state_, held_job_, held_output) ||
-           (job_.has_store() && held_job_.has_copy(held_output)) ||
-           (awaits_absent_worker && is_kept_for_takeover(held_job_, held_output)) ||
-           std::ranges::any_of(held_job_.objects[held_output].holders, has_pending_copy);
+  bool has_held_copy(ObjectIndex output) const {
+    const ObjectIndex held_output =
+        find_held_output(job_, output, held_job_, sources_[job_.graph->get_producer(output)]);
+    return held_job_.has_copy(held_output) || held_job_.objects[held_output].silent_count > 0;
   }
 
   // Returns by task whether it runs anew, or may rerun after the loss of a worker.
@@ -138,79 +123,47 @@ class SourceFinder {
     return may_run;
   }
 
-  // The same for a job that mirrors its outputs. There a task reruns only if a needed output lacks its copies, or if
-  // the rerun of an ancestor rolls it back.
-  std::vector<bool> find_possible_runs_with_mirroring() const {
-    std::vector<bool> may_run(sources_.size());
-    std::vector<TaskIndex> stack;
-    const auto add_task = [&](TaskIndex task) {
-      if (may_run[task] || (sources_[task] != kNone && !job_.can_rerun(task))) return;
-      may_run[task] = true;
-      stack.push_back(task);
-    };
-    const auto require_object = [&](ObjectIndex object) {
-      const TaskIndex producer = job_.graph->get_producer(object);
-      if (sources_[producer] != kNone &&
-          !can_adopt_irreplaceable_output(find_held_output(job_, object, held_job_, sources_[producer])))
-        add_task(producer);
-    };
-    for (TaskIndex task = 0; task < sources_.size(); ++task) {
-      if (sources_[task] == kNone) {
-        add_task(task);
-      } else if (!has_delivered_results(job_, task, held_job_, sources_[task])) {
-        for (const ObjectIndex output : job_.get_outputs(task)) {
-          if (job_.graph->is_result(output)) require_object(output);
-        }
-      }
-    }
-    while (!stack.empty()) {
-      const TaskIndex task = stack.back();
-      stack.pop_back();
-      std::ranges::for_each(job_.graph->get_inputs(task), require_object);
-      if (sources_[task] == kNone) continue;
-      for (const ObjectIndex output : job_.get_outputs(task))
-        std::ranges::for_each(job_.graph->get_consumers(output), add_task);
-    }
-    return may_run;
-  }
-
-  // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, can be
-  // adopted. Returns whether it excluded any.
-  bool exclude_lost_irreplaceable_tasks() {
-    const std::vector<bool> possible_runs =
-        held_job_.mirrors_outputs() ? find_possible_runs_with_mirroring() : find_possible_runs();
-    const auto may_run = [&](TaskIndex task) { return sources_[task] == kNone || possible_runs[task]; };
+  // A task with rerun=never runs anew if a task needs an output of it that has no copy. A task that only may rerun
+  // counts too, unless the price is the commit of another task with rerun=never. Returns whether it excluded any.
+  bool exclude_lost_never_tasks() {
+    const std::vector<bool> may_run = find_possible_runs();
+    std::vector<bool> will_run(sources_.size());
+    std::vector<bool> has_never_descendant(sources_.size());  // Only adopted ones count.
     bool has_excluded = false;
     for (const TaskIndex task : job_.graph->get_topological_order() | std::views::reverse) {
-      const TaskIndex source = sources_[task];
-      if (source == kNone || job_.can_rerun(task)) continue;
-      const bool is_delivered = has_delivered_results(job_, task, held_job_, source);
-      const auto is_lost = [&](ObjectIndex output) {
-        return ((job_.graph->is_result(output) && !is_delivered) ||
-                std::ranges::any_of(job_.graph->get_consumers(output), may_run)) &&
-               !can_adopt_irreplaceable_output(find_held_output(job_, output, held_job_, source));
+      will_run[task] = sources_[task] == kNone;
+      if (will_run[task]) continue;
+      // A job that mirrors has deleted such outputs on purpose, and protects their descendants instead.
+      const bool counts_possible_runs =
+          !job_.can_rerun(task) && !has_never_descendant[task] && !held_job_.totals.mirrors_outputs();
+      const auto needs_input = [&](TaskIndex consumer) {
+        return will_run[consumer] || (counts_possible_runs && may_run[consumer]);
       };
-      if (std::ranges::none_of(job_.get_outputs(task), is_lost)) continue;
-      sources_[task] = kNone;
-      has_excluded = true;
+      const bool is_delivered = has_delivered_results(job_, task, held_job_, sources_[task]);
+      will_run[task] = std::ranges::any_of(job_.get_outputs(task), [&](ObjectIndex output) {
+        return !has_held_copy(output) && ((job_.graph->is_result(output) && !is_delivered) ||
+                                          std::ranges::any_of(job_.graph->get_consumers(output), needs_input));
+      });
+      if (will_run[task] && (!job_.can_rerun(task) || is_unreproducible(task))) {
+        sources_[task] = kNone;
+        has_excluded = true;
+      } else if (has_never_descendant[task] || !job_.can_rerun(task)) {
+        for (const ObjectIndex input : job_.graph->get_inputs(task))
+          has_never_descendant[job_.graph->get_producer(input)] = true;
+      }
     }
     return has_excluded;
   }
 
-  // Whether a rerun of the adopted `task` would leave the delivered logs different from those that their readers have
-  // read. With rerun=equivalent, it keeps finished readers, and replaces the results unless they are all delivered.
-  bool would_separate_log_readers(TaskIndex task, bool is_delivered, const std::vector<bool>& will_run) const {
-    if (job_.graph->get_settings(task).rerun != RerunMode::kEquivalent) return false;
-    const auto logs = job_.get_outputs(task) | std::views::drop(job_.graph->get_declared_output_count(task));
-    return std::ranges::any_of(logs, [&](ObjectIndex log) {
-      return std::ranges::any_of(job_.graph->get_consumers(log),
-                                 [&](TaskIndex reader) { return !is_delivered || will_run[reader]; });
-    });
+  // Whether the held job has rejected a rerun of `task` for its bytes, and the new job would do so again.
+  bool is_unreproducible(TaskIndex task) const {
+    return job_.graph->get_settings(task).rerun == RerunMode::kConsistent &&
+           std::ranges::count(held_job_.totals.unreproduced_fingerprints(), job_.graph->get_fingerprint(task)) > 0;
   }
 
   // A task runs anew if its outputs would take space that earlier tasks or other jobs need. The held job's outputs were
-  // never admitted, and could fill the disks. So does one whose log readers would not follow its certain rerun, unless
-  // that would discard the commit of a descendant with rerun=never. Returns whether it excluded any.
+  // never admitted, and could fill the disks. A task with rerun=never and its ancestors are always adopted. Returns
+  // whether it excluded any.
   bool exclude_unadmitted_tasks() {
     const std::vector<TaskIndex>& order = job_.plan->task_order;
     std::vector<bool> will_run(order.size());
@@ -218,7 +171,6 @@ class SourceFinder {
     std::vector<int64_t> task_bytes(order.size());         // Its stored outputs that such tasks read.
     uint32_t front_rank = kNone;
     bool has_excluded = false;
-    must_rerun_log_readers_ = false;
     for (const TaskIndex task : order | std::views::reverse) {
       if (job_.is_upload(task)) continue;
       const TaskIndex source = sources_[task];
@@ -237,25 +189,18 @@ class SourceFinder {
         }
       }
       if (will_run[task]) front_rank = job_.get_rank(task);
-      if (source == kNone) continue;
-      const bool separates_readers = will_run[task] && would_separate_log_readers(task, is_delivered, will_run);
-      if (has_never_descendant[task] || !job_.can_rerun(task)) {
-        must_rerun_log_readers_ |= separates_readers;
-        for (const ObjectIndex input : job_.graph->get_inputs(task))
-          has_never_descendant[job_.graph->get_producer(input)] = true;
-      } else if (separates_readers) {
-        sources_[task] = kNone;
-        has_excluded = true;
-      }
+      if (source == kNone || (job_.can_rerun(task) && !has_never_descendant[task])) continue;
+      for (const ObjectIndex input : job_.graph->get_inputs(task))
+        has_never_descendant[job_.graph->get_producer(input)] = true;
     }
-    if (has_excluded) return true;
     int64_t stored_bytes = 0;
     int64_t ahead_bytes = 0;
     for (const TaskIndex task : order) {
       const int64_t bytes = task_bytes[task];
       if (bytes == 0) continue;
       const int64_t added_bytes = job_.get_rank(task) < front_rank ? 0 : bytes;
-      if (is_takeover_admitted(state_, job_, held_job_, stored_bytes + bytes, ahead_bytes + added_bytes)) {
+      if (!job_.can_rerun(task) || has_never_descendant[task] ||
+          is_takeover_admitted(state_, job_, held_job_, stored_bytes + bytes, ahead_bytes + added_bytes)) {
         stored_bytes += bytes;
         ahead_bytes += added_bytes;
       } else {
@@ -270,7 +215,6 @@ class SourceFinder {
   Job& job_;
   const Job& held_job_;
   std::vector<TaskIndex> sources_;
-  bool must_rerun_log_readers_ = false;
 };
 
 // Keeps `outputs` newer than the inputs of `task`, if a file among those has been touched since `source` ran.
@@ -405,26 +349,34 @@ std::optional<ObjectId> find_new_id(const Job& job, const pb::TakeoverRecord& ta
 
 }  // namespace
 
-bool awaits_held_copies(const State& state, const Job& job) {
+HeldCopyWait check_held_copies(const State& state, const Job& job) {
   const auto entry = state.jobs_by_token.find(job.graph->get_held_job_token());
-  if (entry == state.jobs_by_token.end() || !state.held_jobs.contains(entry->second)) return false;
+  if (entry == state.jobs_by_token.end() || !state.held_jobs.contains(entry->second)) return {};
   const Job& held_job = *state.find_live_job(entry->second);
-  if (!held_job.booking.has_never_task) return false;
+  if (!held_job.booking.has_never_task) return {};
   // Such a worker may have a copy, or the space for one.
   const bool has_uncertain_worker = std::ranges::any_of(
       state.live_workers, [&](WorkerIndex index) { return !state.is_source(state.get_worker(index)); });
-  return std::ranges::any_of(
-      std::views::iota(ObjectIndex{0}, held_job.graph->get_object_count()), [&](ObjectIndex object) {
-        return held_job.is_never_output(object) && is_kept_for_takeover(held_job, object) &&
-               !has_required_copies(state, held_job, object) &&
-               (has_uncertain_worker ||
-                (held_job.objects[object].present_count > 0 && has_free_copy_target(state, held_job, object)));
-      });
+  HeldCopyWait wait;
+  for (ObjectIndex object = 0; object < held_job.objects.size(); ++object) {
+    if (!held_job.is_never_output(object) || !is_kept_for_takeover(held_job, object) ||
+        collect_safe_copies(state, held_job, object).get_protection().covers(get_required_protection(state, held_job)))
+      continue;
+    if (!held_job.has_copy(object) && may_have_absent_replica(state, held_job, object)) {
+      return {true,
+              fmt::format("{} of the held job {} has rerun=never, and only a stopped worker such as {} may have "
+                          "it. Waiting up to {} for that worker, after which its task runs again",
+                          held_job.graph->get_object_name(object), held_job.get_id(),
+                          list_absent_workers(state).front(), format_duration(get_absence_timeout(state.options)))};
+    }
+    wait.is_repairing = wait.is_repairing || has_uncertain_worker ||
+                        (held_job.has_copy(object) && has_free_copy_target(state, held_job, object));
+  }
+  return wait;
 }
 
 void take_over_job(State& state, Job& job, const Job& held_job) {
-  SourceFinder finder(state, job, held_job);
-  const std::vector<TaskIndex> sources = finder.find_sources();
+  const std::vector<TaskIndex> sources = SourceFinder(state, job, held_job).find_sources();
   const absl::btree_map<ObjectIndex, ObjectIndex> objects = map_objects(job, held_job, sources);
   const size_t task_count = sources.size() - std::ranges::count(sources, kNone);
   commit_record(state, [&](pb::JournalRecord& record) {
@@ -432,7 +384,6 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
     takeover.set_job(job.get_id());
     takeover.set_held_job(held_job.get_id());
     takeover.set_task_count(task_count);
-    takeover.set_reruns_log_readers(finder.must_rerun_log_readers());
     for (const auto& [held_object, object] : objects) {
       takeover.add_held_objects(held_object);
       takeover.add_objects(object);
@@ -440,10 +391,9 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
     const auto is_active = [](const auto& worker) { return worker->session == SessionState::kActive; };
     if (!std::ranges::all_of(state.workers, is_active)) add_earlier_takeovers(held_job, objects, takeover);
   });
+  if (held_job.totals.mirrors_outputs() && task_count > 0) inherit_mirroring(state, job);
   for (const TaskIndex task : job.graph->get_topological_order()) {
     if (sources[task] == kNone) continue;
-    // The outputs of such a task may be deleted, and then only the second copies of their descendants protect the job.
-    if (held_job.mirrors_outputs() && !job.can_rerun(task)) state.change_totals(job).set_mirrors_outputs(true);
     adopt_commit(state, job, task, held_job, sources[task]);
   }
   for (const auto& [held_object, object] : objects) adopt_replicas(state, job, object, held_job, held_object);

@@ -8,8 +8,15 @@
 
 namespace handoff {
 
-// Whether `job` names a held job that may yet restore the second copy of an output of rerun=never.
-bool awaits_held_copies(const State& state, const Job& job);
+// Why the submit of a job should wait before it takes over from its held job.
+struct HeldCopyWait {
+  bool is_repairing =
+      false;            // An output of rerun=never is about to get its protection back, which is worth a short wait.
+  std::string absence;  // If not empty, says which of them only an absent worker may have. That wait is mandatory.
+};
+
+// Linear in the held job.
+HeldCopyWait check_held_copies(const State& state, const Job& job);
 // Requires that no task of `job` has been assigned. The caller ends `held_job` in the same turn.
 void take_over_job(State& state, Job& job, const Job& held_job);
 // Lets the tasks of such jobs start once the holders are back, or after an eighth of a lease. Otherwise the first

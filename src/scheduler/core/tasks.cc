@@ -46,7 +46,7 @@ bool refresh_readiness(Job& job, TaskIndex task) {
   if (entry.missing_input_count == 0 && std::exchange(entry.has_new_omission, false)) reduce_inputs(job, task);
   const bool is_ready = entry.missing_input_count == 0 && !entry.is_delayed &&
                         job.get_row(task).state == TaskState::kPending && !job.is_stopped && !job.awaits_holders &&
-                        !job.is_deferred_rerun(task);
+                        !job.is_deferred_rerun(task) && !job.is_waiting_for_protection(task);
   if (std::exchange(entry.is_ready, is_ready) == is_ready) return false;
   job.ready_task_count += is_ready ? 1 : -1;
   return true;
@@ -80,7 +80,6 @@ void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std
     for (const ObjectIndex input : job.graph->get_inputs(task)) change_reference(state, job, input, is_open(row.state));
     change_open_count(state, job, task, is_open(row.state));
   }
-  if (previous.state == TaskState::kPending && row.state == TaskState::kAssigned) job.space_wait = {};
   if (previous.state == TaskState::kSaving) state.saving_tasks.erase(job.get_key(task));
   if (row.state == TaskState::kSaving) state.saving_tasks.insert(job.get_key(task));
   if (job.lacks_check_receipt(task)) state.storage.unexported_tasks.insert(job.get_key(task));

@@ -37,7 +37,7 @@ WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex 
 WorkerEntry* choose_upload_target(State& state, Job& job, ObjectIndex object, bool has_lasting_failure) {
   const auto bytes =
       static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(job.graph->get_producer(object));
-  const bool may_start = state.activity_count == 0 && state.stall.exhausted_at != 0 && state.stall.is_forcing;
+  const bool may_start = state.activity_count == 0 && state.stall.is_exhausted && state.stall.is_forcing;
   if (!may_start && !is_admitted(state, job, job.graph->get_producer(object), bytes)) return nullptr;
   WorkerEntry* target = choose_copy_target(state, job, object);
   if (!has_lasting_failure || target == nullptr || target->health.push_failed_until == 0) return target;
@@ -106,17 +106,16 @@ void abort_submit(State& state, Job& job, const std::string& error) {
   state.worklists.changed_jobs.insert(job.get_id());
 }
 
-// Stops and holds the job if its pushes have long failed, and neither another worker nor a running task can help.
+// Stops and holds the job if its pushes have long failed, and no other worker can help. That would end its
+// running tasks, so the timeout does not run while it has any.
 void check_failing_upload(State& state, Job& job, ObjectIndex object, const WorkerEntry& target, uint64_t duration_us) {
-  if (job.assigned_cpus > 0 || may_gain_space_for_client(state, job.get_size(object))) {
+  if (job.assigned_cpus > 0) {
     job.uploads.failures = {};
     return;
   }
   const TimeUs timeout_us = get_client_transfer_timeout(state);
   if (extend_failure_streak(state, job.uploads.failures) < timeout_us || std::cmp_less(duration_us, timeout_us)) return;
   if (has_untried_worker(state, job, object, job.uploads.failures)) return;
-  // A resume finds a held job by its results directory, so without one the finished tasks would run again.
-  if (job.counts.attempt_count > 0 && job.totals.results_directory().id() == 0) return;
   state.change_totals(job).set_has_blocked_upload(job.counts.attempt_count > 0);
   abort_submit(state, job,
                fmt::format("cannot upload {}: transfers to worker {} at {} have failed for {}, and no worker that the "

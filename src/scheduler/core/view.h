@@ -50,11 +50,7 @@ class CoreView {
     return state_.jobs | std::views::transform([](const auto& entry) -> const Job& { return *entry.second; });
   }
   pb::JobStatus summarize_job(const Job& job) const { return handoff::summarize_job(state_, job); }
-  // Returns the disk space that the job waits for, or an empty string.
-  std::string get_space_note(const Job& job) const {
-    const auto note = state_.stall.space_notes.find(job.get_id());
-    return note == state_.stall.space_notes.end() ? "" : note->second;
-  }
+  std::string describe_protection_wait(const Job& job) const { return handoff::describe_protection_wait(state_, job); }
   // Returns the names of the workers that are expected to return.
   std::vector<std::string> list_absent_workers() const { return handoff::list_absent_workers(state_); }
   // Returns the keys of the job's objects that are lost and cannot be recomputed, each with the end of its wait.

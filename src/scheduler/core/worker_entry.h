@@ -130,7 +130,6 @@ struct WorkerHealth {
   TimeUs excluded_until = 0;
   TimeUs first_excluded_at = 0;           // For failing transfers, without a success since.
   TimeUs fault_recurred_at = 0;           // Its latest exclusion for transfers that followed a period without failures.
-  bool is_awaited_for_copies = false;     // With kFailingDownloads: objects still wait for a second copy on it.
   uint32_t task_exclusion_count = 0;      // Since its last successful attempt.
   uint32_t download_exclusion_count = 0;  // Since its last download from a peer.
   uint32_t unreachable_count = 0;         // Since a peer last downloaded from it.
@@ -159,11 +158,6 @@ struct Demand {
 };
 
 using ResourceCounts = absl::btree_map<std::string, uint64_t>;
-
-struct ThirdCopies {
-  TimeUs next_scan_at = 0;  // Until then, `evictable_bytes` is trusted if it is too little.
-  uint64_t evictable_bytes = 0;
-};
 
 // What a worker does for a job outside the cluster. Each kind has its own queue and its own failures.
 enum class StorageKind : uint8_t {
@@ -202,9 +196,7 @@ struct WorkerEntry {
   ResourceCounts resources;
   uint64_t configured_capacity_bytes = 0;
   uint64_t capacity_bytes = 0;
-  uint64_t max_capacity_bytes = 0;  // Hello.max_disk_limit_bytes.
-  TimeUs space_awaited_since = 0;   // Since then, a second copy has waited for its file system to have more free space.
-  bool has_small_disk = false;      // Below SchedulerOptions::min_shared_disk_bytes.
+  bool has_small_disk = false;  // Below SchedulerOptions::min_shared_disk_bytes.
 
   SessionState session = SessionState::kLost;
   ConnectionId connection = 0;
@@ -224,9 +216,6 @@ struct WorkerEntry {
   std::optional<uint64_t> stopping_incarnation;  // That process has started a drain itself, and exits at its timeout.
   bool was_signaled = false;                     // The cause of that drain.
   bool leaves_with_replicas = false;             // As its last Shutdown said.
-  bool shared_only_machine = false;              // When the pool was last measured, no worker was on another machine.
-  absl::btree_map<JobId, uint64_t> margin_copy_bytes;  // Third copies that did not leave half of the disk free.
-  ThirdCopies third_copies;
   WorkerHealth health;
   WorkerStorage storage;
   TimeUs digest_due_at = 0;

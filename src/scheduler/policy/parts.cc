@@ -254,19 +254,6 @@ bool can_zone_hold_group(const PolicyState& state, WorkerIndex worker, const Gro
   return state.zones.get_zone_size(worker) >= kMinWorkersPerPart * plan.part_count;
 }
 
-// Returns whether any third copy has yielded its space to the part of `task`, which needs `part_bytes`.
-bool evict_third_copies(PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker,
-                        double part_bytes) {
-  const auto capacity_bytes = static_cast<double>(worker.capacity_bytes);
-  // An idle worker claims a leading task whatever its part needs.
-  const bool is_leading = state.workers[worker.index].queues.empty() && is_leading_task(state, job, task);
-  const double min_bytes = is_leading ? job.model.estimate_output_bytes(task) : part_bytes;
-  const double max_bytes = std::min(part_bytes + kHeadroomShare * capacity_bytes, capacity_bytes);
-  return min_bytes <= capacity_bytes &&
-         state.commands.evict_third_copies(job.job.get_key(task), worker.index, static_cast<uint64_t>(min_bytes),
-                                           static_cast<uint64_t>(max_bytes));
-}
-
 }  // namespace
 
 std::optional<Priority> find_zone_head(PolicyState& state, const JobState& job, const TaskQueue& queue,
@@ -292,8 +279,7 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
   const JobPlan& plan = *job.job.plan;
   const uint32_t group = plan.task_groups[task];
   if (plan.get_group_tasks(group).size() == 1) {
-    if (const double bytes = job.model.estimate_output_bytes(task); bytes > max_bytes)
-      return evict_third_copies(state, job, task, worker, bytes);
+    if (job.model.estimate_output_bytes(task) > max_bytes) return false;
     move_task(state, job, task, worker.index);
     return true;
   }
@@ -311,7 +297,7 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
     split_tasks(state, job, std::move(tasks), static_cast<uint32_t>(part_count), need);
   }
   Part& part = job.parts[job.tasks[task].part];
-  if (part.peak_bytes > max_bytes) return evict_third_copies(state, job, task, worker, part.peak_bytes);
+  if (part.peak_bytes > max_bytes) return false;
   if (part.has_next_part) {
     if (std::isfinite(max_bytes) && has_other_open_group(state, job)) return false;
     state.last_claimed_part = job.job.get_key(job.tasks[task].part);

@@ -54,7 +54,11 @@ void Replicator::handle_commit(JobState& job, TaskIndex task) {
     if (job.job.objects[output].reference_count == 0) continue;
     if (job.job.is_pending_result(output)) timed_copies_.emplace(now + kResultWaitUs, key);
     if (policy == ReplicationPolicy::kNone) continue;
-    if (policy == ReplicationPolicy::kAll || job.job.plan->is_hot_object[output]) timed_copies_.emplace(now, key);
+    // If a rerun of such a task writes other bytes, the job fails.
+    const bool is_final =
+        job.job.tasks[task].has_never_descendant && job.job.graph->get_settings(task).rerun == RerunMode::kConsistent;
+    if (policy == ReplicationPolicy::kAll || job.job.plan->is_hot_object[output] || is_final)
+      timed_copies_.emplace(now, key);
     // As in ski rental: copy once the expected cost of the risk borne so far equals the cost of the copy.
     const double copy_seconds =
         static_cast<double>(job.job.get_size(output)) / state_.cluster.get_typical_link_rate() + kCopyOverheadSeconds;

@@ -135,12 +135,10 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
       continue;
     if (!replica.is_present() && worker.downloads.at(key).source != kNone) continue;
     if (replica.is_present() && is_needed_copy(state.get_job(key), get_index(key))) continue;
-    if (const Job& owner = state.get_job(key).job; owner.objects[get_index(key)].reference_count == 0 ||
-                                                   !owner.can_recompute(get_index(key)) || owner.mirrors_outputs()) {
+    if (const Job& owner = state.get_job(key).job; owner.objects[get_index(key)].reference_count == 0) {
       const std::optional<EvictionCost> cost = state.core.get_eviction_cost(key, worker);
       if (cost > EvictionCost::kNone) {
-        if (find_next_use(state, key, worker.index) == kNoUse &&
-            *cost <= (is_stuck ? EvictionCost::kKeptIrreplaceableLastCopy : EvictionCost::kSpareCopy))
+        if (is_stuck && cost == EvictionCost::kKeptLastCopy && find_next_use(state, key, worker.index) == kNoUse)
           kept_candidates.emplace_back(*cost, key);
         continue;
       }

@@ -16,7 +16,7 @@ constexpr uint64_t kHolderId = 2;
 const TimeUs kLeaseUs = SchedulerOptions().lease_us;
 const TimeUs kAbsenceTimeoutUs = get_absence_timeout(SchedulerOptions());
 
-class BoundedWaitsTest : public SchedulerTest {
+class BoundedWaitsTest : public UnprotectedSchedulerTest {
  protected:
   void submit_text(const std::string& text) { submit_job(compile_json_lines(text, {}).value().graph); }
 
@@ -181,7 +181,7 @@ TEST_F(BoundedWaitsTest, MissingInputAwaitsOnlyTheAbsentWorkersThatMayHaveIt) {
   EXPECT_THAT(get_status().errors(), Contains(HasSubstr("input make/o has replica_count=0")));
 }
 
-TEST_F(BoundedWaitsTest, OverlappingAbsencesPostponeAFailureForSpaceForTwoAbsenceTimeouts) {
+TEST_F(BoundedWaitsTest, AbsencesPostponeAFailureForSpaceAndTheJobSaysWhyItWaits) {
   add_worker(1);
   submit_text(R"({"name":"make","command":"true","outputs":["o"]})"
               "\n"
@@ -194,6 +194,8 @@ TEST_F(BoundedWaitsTest, OverlappingAbsencesPostponeAFailureForSpaceForTwoAbsenc
     stop_on_signal(worker_id);
     advance_time(kAbsenceTimeoutUs * 45 / 100);
   }
+  EXPECT_THAT(get_status().notes(), Contains(HasSubstr("waiting for disk space")));
+  advance_time(kAbsenceTimeoutUs);
   EXPECT_THAT(get_status().errors(), Contains(HasSubstr("does not fit")));
 }
 

@@ -81,10 +81,11 @@ TEST_F(CollectorTimeoutTest, ExpiresWhileATaskFitsNoWorker) {
   expect_timeout();
 }
 
-TEST_F(CollectorTimeoutTest, DoesNotExpireWhileATaskOfTheJobRuns) {
+TEST_F(CollectorTimeoutTest, ExpiresWhileATaskOfTheJobRuns) {
   store_result(R"(
 {"name":"train","command":"true"})");
-  EXPECT_EQ(fail_downloads(), "");
+  EXPECT_THAT(fail_downloads(), testing::HasSubstr("The job keeps them"));
+  EXPECT_THAT(query_status(result_id_.job).job_status().state(), testing::AnyOf("running", "collecting"));
 }
 
 TEST_F(CollectorTimeoutTest, ExpiresWhileATaskRunsThatCannotFreeSpace) {
@@ -93,11 +94,12 @@ TEST_F(CollectorTimeoutTest, ExpiresWhileATaskRunsThatCannotFreeSpace) {
   expect_timeout();
 }
 
-TEST_F(CollectorTimeoutTest, DoesNotExpireWhileAJobOnTheFullWorkerHasOpenTasks) {
+TEST_F(CollectorTimeoutTest, ExpiresWhileAJobOnTheFullWorkerHasOpenTasks) {
   store_result();
   fill_second_worker(R"(
 {"name":"read","command":"true","cpus":8,"inputs":["fill/x"]})");
-  EXPECT_EQ(fail_downloads(), "");
+  EXPECT_THAT(fail_downloads(), testing::HasSubstr("The job keeps them"));
+  EXPECT_THAT(query_status(result_id_.job).job_status().state(), testing::AnyOf("running", "collecting"));
 }
 
 // Worker 1 has one CPU and runs job 1. Worker 2 has two CPUs and a closed data port, and holds the result of job 2.
@@ -155,9 +157,10 @@ class ExcludedProducerTest : public CollectorTimeoutTest {
   int exclusion_count_ = 0;
 };
 
-TEST_F(ExcludedProducerTest, TimeoutDoesNotExpireWhileTheRerunIsQueuedForAReachableWorker) {
+TEST_F(ExcludedProducerTest, TimeoutExpiresWhileTheRerunIsQueuedBehindAnotherJob) {
   compute_result(/*input_cpus=*/1);
-  EXPECT_EQ(fail_downloads(), "");
+  EXPECT_THAT(fail_downloads(), testing::HasSubstr("The job keeps them"));
+  EXPECT_THAT(query_status(result_id_.job).job_status().state(), testing::AnyOf("running", "collecting"));
   EXPECT_GT(exclusion_count_, 0);
 }
 

@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 const TimeUs kLeaseUs = SchedulerOptions().lease_us;
 
-class DeparturesTest : public SchedulerTest {
+class DeparturesTest : public UnprotectedSchedulerTest {
  protected:
   // `read` needs 8 CPUs, and so stays pending.
   static std::shared_ptr<const JobGraph> compile_job(const std::string& rerun_mode = "never") {
@@ -48,6 +48,14 @@ class DeparturesTest : public SchedulerTest {
     advance_time(4 * kLeaseUs);
     EXPECT_EQ(query_status(1).job_status().state(), "failed");
     return query_status(2).job_status().adopted_task_count();
+  }
+
+  // Returns the reason why the scheduler does not accept the takeover yet.
+  std::string try_resume() {
+    submit_job(add_takeover(*compile_job(), {.token = "0"}).value());
+    advance_time(4 * kLeaseUs);
+    EXPECT_EQ(query_status(1).job_status().state(), "held");
+    return last_client_reply_.submit_wait();
   }
 
   // Another worker joins, and worker 1 stays silent until it is lost.
@@ -158,11 +166,14 @@ TEST_F(DeparturesTest, WorkerThatExitedInMidDrainUnderAnEarlierReleaseIsAbsent) 
   EXPECT_THAT(query_status(1).job_status().errors(), testing::Contains(HasSubstr("replica_count=0")));
 }
 
-TEST_F(DeparturesTest, TakeoverAdoptsAnOutputThatAnAbsentWorkerMayHave) {
+TEST_F(DeparturesTest, TakeoverWaitsForAnAbsentWorkerAndThenRunsTheProducer) {
   hold_job();
   restart_scheduler();
   replace_first_worker(2);
-  EXPECT_EQ(resume_job(), 1);
+  EXPECT_THAT(try_resume(), HasSubstr("make/o of the held job 1 has rerun=never, and only a stopped worker"));
+  advance_time(get_absence_timeout(options_));
+  EXPECT_EQ(resume_job(), 0);
+  EXPECT_EQ(query_status(2).job_status().state(), "running");
 }
 
 TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfAWorkerThatLeftInMidDrain) {
@@ -172,6 +183,12 @@ TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfAWorkerThatLeftInMidDrain) {
   scheduler_->handle_disconnect(1);
   advance_time(kLeaseUs);
   replace_first_worker(2);
+  EXPECT_THAT(try_resume(), HasSubstr("only a stopped worker"));
+  pb::InventoryEntry replica;
+  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+  replica.mutable_content()->set_size_bytes(1);
+  connect_worker(1, 2, {replica});
+  responsive_worker_ids_.insert(1);
   EXPECT_EQ(resume_job(), 1);
 }
 
@@ -192,14 +209,6 @@ TEST_F(DeparturesTest, EphemeralWorkerThatExitsDuringAnOutageIsNotAbsent) {
   responsive_worker_ids_ = {};
   replace_first_worker(2);
   EXPECT_EQ(resume_job(), 0);
-}
-
-TEST_F(DeparturesTest, NeverTaskDoesNotWaitForAnEphemeralWorker) {
-  ephemeral_worker_ids_ = {9};
-  connect_worker(9);
-  request_own_drain(9);
-  store_output();
-  EXPECT_EQ(query_status(1).job_status().task_counts().finished(), 1);
 }
 
 TEST_F(DeparturesTest, NoteIncludesTheAbsenceTimeoutOfTheHolder) {

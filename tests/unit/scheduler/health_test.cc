@@ -14,7 +14,8 @@ const TimeUs kLeaseUs = SchedulerOptions().lease_us;
 
 // The holder has the only copy of an output, whose consumer fits only the receiver. The parameter is the cause with
 // which the downloads fail.
-class TransferFailureTest : public SchedulerTest, public testing::WithParamInterface<pb::FetchFailed::Cause> {
+class TransferFailureTest : public UnprotectedSchedulerTest,
+                            public testing::WithParamInterface<pb::FetchFailed::Cause> {
  protected:
   void start_job(std::string_view rerun_mode) {
     const std::string job_text =
@@ -131,37 +132,6 @@ TEST_P(TransferFailureTest, LongSuspensionOfOneWorkerDoesNotProlongAStall) {
   submit_job(compile_json_lines(R"({"name":"large","command":"true","disk":"2GiB"})").value().graph);
   advance_time(kSecond);
   EXPECT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
-}
-
-TEST_P(TransferFailureTest, IrreplaceableOutputAwaitsASuspendedReceiver) {
-  // With corrupt downloads, the absence timeout then ends during the receiver's third suspension.
-  options_.missing_input_timeout_us = 4 * kSecond;
-  restart_scheduler();
-  start_job("never");
-  const TimeUs first_failure_time = now_;
-  const bool is_corrupt = GetParam() == pb::FetchFailed::CAUSE_CORRUPT;
-  // This ends during the receiver's first suspension.
-  fail_downloads(is_corrupt ? 2 * kLeaseUs : 5 * kLeaseUs);
-  submit_job(compile_json_lines(R"({"name":"make","command":"true","rerun":"never","outputs":["x"]}
-{"name":"read","command":"true","cpus":64,"inputs":["make/x"]})")
-                 .value()
-                 .graph);
-  advance_time(kSecond);
-  ASSERT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
-  finish_first_task(2);
-  // The timeout starts with the first suspension, after at least 1.5 leases of failures.
-  while (now_ < first_failure_time + kLeaseUs + get_absence_timeout(options_)) {
-    fail_downloads(kSecond);
-    ASSERT_EQ(query_status(2).job_status().task_counts().finished(), 0) << "now=" << now_;
-  }
-  // After unreachable downloads the holder is suspected next, which discards the attempt.
-  if (!is_corrupt) return;
-  fail_downloads(2 * kLeaseUs);
-  EXPECT_EQ(query_status(2).job_status().task_counts().finished(), 1);
-  pb::ClientRequest request;
-  request.mutable_events()->set_job(2);
-  EXPECT_THAT(scheduler_->answer_query(request).events(),
-              testing::Contains(testing::Property(&pb::JobEvent::kind, "single_copy")));
 }
 
 TEST_P(TransferFailureTest, ProgressExcusesStallsButNotCorruption) {

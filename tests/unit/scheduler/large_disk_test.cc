@@ -93,31 +93,22 @@ TEST_F(LargeDiskTest, JobContinuesWhenTheCrashedWorkerReturns) {
   EXPECT_EQ(get_job_state(), "finished");
 }
 
-TEST_F(LargeDiskTest, JobFailsIfTheCrashedWorkerNeverReturns) {
+TEST_F(LargeDiskTest, JobWaitsForTheLargestDiskThatItHasSeenAndSaysSo) {
   start_job("");
   crash_large_worker();
-  run_for(kAbsenceTimeoutUs + 60 * kSecond);
-  EXPECT_EQ(get_job_state(), "failed");
+  run_for(60 * kSecond);
+  restart_scheduler();
+  connect_worker(1);
+  run_for(2 * kAbsenceTimeoutUs);
+  EXPECT_EQ(get_job_state(), "running");
+  EXPECT_THAT(query_status(1).job_status().notes(), Contains(testing::HasSubstr("8.0 GiB at most")));
 }
 
-TEST_F(LargeDiskTest, OutputThatCannotBeRecomputedIsSavedOnADrainingWorker) {
-  start_job(R"({"name":"acquire","command":"true","inputs":["make/x"],"outputs":["x"],"disk":2000000000,"rerun":"never"}
-{"name":"read","command":"true","inputs":["acquire/x"]})");
-  pb::ClientRequest request;
-  request.set_protocol_version(kProtocolVersion);
-  request.mutable_drain_worker()->set_name("large");
-  scheduler_->handle_client_request(kClientConnection, request);
-  finish_large_attempt({kOutputBytes});
-  finish_large_attempt({kOutputBytes});
-  ASSERT_EQ(get_job_state(), "running");
-  finish_large_attempt({});
-  EXPECT_EQ(get_job_state(), "finished");
-}
-
-// All workers share one machine, where a job may give up a second copy in order to finish. Worker 1 completes each
-// download at once.
+// All workers share one machine. Worker 1 completes each download at once.
 class SmallPeerTest : public SchedulerTest {
  protected:
+  SmallPeerTest() { options_.protection_mode = ProtectionMode::kWorker; }
+
   static constexpr uint64_t kLargeId = 2;
   static constexpr uint64_t kLargeLimitBytes = 8 * kDiskLimitBytes;
 
@@ -167,7 +158,7 @@ class SmallPeerTest : public SchedulerTest {
   std::vector<ObjectIndex> deleted_objects_;            // On worker 1.
 };
 
-TEST_F(SmallPeerTest, JobKeepsBothCopiesOfANeverOutputWhileTheLargestDiskIsLost) {
+TEST_F(SmallPeerTest, JobKeepsBothCopiesOfANeverOutputAfterTheLargestDiskIsLost) {
   constexpr uint64_t kProducerId = 3;
   constexpr ObjectIndex kNeverOutput = 0;  // acquire/x
   start_worker(1, 1, kDiskLimitBytes);
@@ -202,10 +193,10 @@ TEST_F(SmallPeerTest, JobKeepsBothCopiesOfANeverOutputWhileTheLargestDiskIsLost)
   }
   EXPECT_THAT(deleted_objects_, Not(Contains(kNeverOutput)));
   EXPECT_EQ(query_status(1).job_status().state(), "running");
-  // The wait ends with the absence timeout.
   run_for(kAbsenceTimeoutUs);
-  EXPECT_THAT(deleted_objects_, Contains(kNeverOutput));
-  EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
+  EXPECT_THAT(deleted_objects_, Not(Contains(kNeverOutput)));
+  EXPECT_THAT(query_status(1).job_status().notes(),
+              Contains(testing::HasSubstr("to keep its outputs with rerun=never")));
 }
 
 TEST_F(SmallPeerTest, LargeDiskWithTooFewCpusDoesNotEndTheWaitForACrashedWorker) {
@@ -234,10 +225,12 @@ TEST_F(SmallPeerTest, LargeDiskWithTooFewCpusDoesNotEndTheWaitForACrashedWorker)
   fill_small_disk_for(kAbsenceTimeoutUs / 2);
   EXPECT_EQ(query_status(1).job_status().state(), "running");
   fill_small_disk_for(kAbsenceTimeoutUs);
-  EXPECT_EQ(query_status(1).job_status().state(), "failed");
+  EXPECT_THAT(query_status(1).job_status().notes(), Contains(testing::HasSubstr("the workers have had disk limits")));
 }
 
 TEST_F(SmallPeerTest, NeverTaskDoesNotStartBelowItsHintWhileTheLargestDiskIsLost) {
+  options_.protection_mode = ProtectionMode::kNone;
+  restart_scheduler();
   start_worker(1, 1, kDiskLimitBytes);
   start_worker(kLargeId, 1, kLargeLimitBytes);
   run_for(kSecond);
@@ -253,6 +246,28 @@ TEST_F(SmallPeerTest, NeverTaskDoesNotStartBelowItsHintWhileTheLargestDiskIsLost
   EXPECT_EQ(query_status(1).job_status().state(), "running");
   run_for(kAbsenceTimeoutUs);
   EXPECT_THAT(assigned_attempts_[1], SizeIs(1));
+}
+
+TEST_F(SmallPeerTest, DrainWaitsWhileItsWorkerHasTheSecondCopyOfANeverOutput) {
+  start_worker(1, 1, kDiskLimitBytes);
+  start_worker(kLargeId, 2, kLargeLimitBytes);
+  submit_job(compile_json_lines(R"({"name":"acquire","command":"true","cpus":2,"outputs":["x"],"rerun":"never"}
+{"name":"read","command":"true","cpus":8,"inputs":["acquire/x"]})")
+                 .value()
+                 .graph);
+  run_for(kSecond);
+  finish_attempt(kLargeId, {1000});
+  run_for(kSecond);
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_drain_worker()->set_name("1");
+  scheduler_->handle_client_request(kClientConnection, request);
+  request.mutable_workers();
+  run_for(60 * kSecond);
+  EXPECT_EQ(scheduler_->answer_query(request).workers(0).state(), "draining");
+  cancel_job(1);
+  run_for(kSecond);
+  EXPECT_EQ(scheduler_->answer_query(request).workers(0).state(), "drained");
 }
 
 TEST_F(SmallPeerTest, SubmitCountsTheDiskOfACrashedWorkerForTheAbsenceTimeout) {
@@ -273,34 +288,6 @@ TEST_F(SmallPeerTest, SubmitCountsTheDiskOfACrashedWorkerForTheAbsenceTimeout) {
   run_for(kAbsenceTimeoutUs);
   submit_job(graph);
   EXPECT_FALSE(query_status(2).has_job_status());
-}
-
-TEST_F(SmallPeerTest, NeverOutputTakesTheSpaceOfACopyThatADrainHasMoved) {
-  start_worker(kLargeId, 1, kLargeLimitBytes);
-  submit_job(compile_json_lines(R"({"name":"reference","command":"true","outputs":["x"],"disk":1200000000}
-{"name":"align","command":"true","inputs":["reference/x"],"outputs":["x"],"disk":700000000}
-{"name":"acquire","command":"true","inputs":["reference/x","align/x"],"outputs":["x"],"disk":600000000,"rerun":"never"}
-{"name":"reduce","command":"true","inputs":["reference/x","align/x","acquire/x"],"disk":1000})")
-                 .value()
-                 .graph);
-  for (const uint64_t size_bytes : {1'150'000'000, 650'000'000}) {
-    run_for(kSecond);
-    finish_attempt(kLargeId, {size_bytes});
-  }
-  run_for(kSecond);
-  start_worker(1, 1, kDiskLimitBytes);
-  pb::ClientRequest request;
-  request.set_protocol_version(kProtocolVersion);
-  request.mutable_drain_worker()->set_name(std::to_string(kLargeId));
-  scheduler_->handle_client_request(kClientConnection, request);
-  run_for(10 * kSecond);
-  ASSERT_EQ(download_count_, 1);
-  finish_attempt(kLargeId, {550'000'000});
-  run_for(120 * kSecond);
-  EXPECT_EQ(download_count_, 2);
-  finish_attempt(kLargeId, {});
-  run_for(10 * kSecond);
-  EXPECT_EQ(query_status(1).job_status().state(), "finished");
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ const TimeUs kTimeoutUs = SchedulerOptions().missing_input_timeout_us;
 
 // Every test starts at the moment when the only holder of the outputs of a rerun=never task is declared lost.
 // Their consumer fits no worker, so it stays pending.
-class MissingObjectsTest : public SchedulerTest {
+class MissingObjectsTest : public UnprotectedSchedulerTest {
  protected:
   void start_job(int output_count) {
     std::vector<std::string> outputs;

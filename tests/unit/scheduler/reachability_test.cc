@@ -110,11 +110,22 @@ TEST_F(BrokenPairTest, SlowRelayProtectsTheHolder) {
 }
 
 TEST_F(BrokenPairTest, CopyThatOnlyRerunsNeedGetsARelay) {
+  // The output is saved with one copy, and lacks its second once the scheduler demands that.
+  options_.protection_mode = ProtectionMode::kNone;
+  restart_scheduler();
   start_job(R"({"name":"make","command":"true","rerun":"never","outputs":["x"]}
 {"name":"index","command":"true","inputs":["make/x"],"outputs":["x"]}
 {"name":"read","command":"true","inputs":["index/x"]})");
   send_attempt_succeeded(kHolderId, {1, 1, 1}, {1});
   advance_time(kSecond);
+  options_.protection_mode = ProtectionMode::kWorker;
+  restart_scheduler();
+  std::vector<pb::InventoryEntry> replicas(2);
+  for (const ObjectIndex object : {0, 1}) {
+    to_proto(ObjectId{1, object, 1}, replicas[object].mutable_id());
+    replicas[object].mutable_content()->set_size_bytes(object == 0 ? kSizeBytes : 1);
+  }
+  connect_worker(kHolderId, 1, replicas);
   add_worker(kReceiverId, 1);
   run_transfers(kSecond);
   add_worker(kThirdId, 1);

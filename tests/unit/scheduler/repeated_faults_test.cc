@@ -56,18 +56,18 @@ TEST_P(RepeatedFaultTest, EarlierFaultDoesNotShortenTheWaitForASecondCopy) {
   cancel_job(1);
   advance_time(2 * kAbsenceTimeoutUs);
   produce_output(2);
-  fail_downloads(4 * kLeaseUs);
+  fail_downloads(2 * kAbsenceTimeoutUs);
   EXPECT_FALSE(is_output_saved(2));
 }
 
 class RepeatedDiskFaultTest : public RepeatedFaultTest {};
 
-TEST_P(RepeatedDiskFaultTest, WaitEndsIfEachDownloadIsSlowToFail) {
+TEST_P(RepeatedDiskFaultTest, OutputIsNotSavedIfEachDownloadIsSlowToFail) {
   produce_output(1);
   fail_downloads(kAbsenceTimeoutUs / 2, 5 * kLeaseUs);
   EXPECT_FALSE(is_output_saved(1));
   fail_downloads(kAbsenceTimeoutUs, 5 * kLeaseUs);
-  EXPECT_TRUE(is_output_saved(1));
+  EXPECT_FALSE(is_output_saved(1));
 }
 
 INSTANTIATE_TEST_SUITE_P(Causes, RepeatedFaultTest,

@@ -108,6 +108,7 @@ class SchedulerTest : public testing::Test {
     }
     std::vector<pb::SchedulerMessage> messages;
     for (const OutgoingFrame& outgoing : effects.frames) {
+      if (outgoing.connection == kClientConnection) EXPECT_TRUE(last_client_reply_.ParseFromString(outgoing.payload));
       pb::SchedulerFrame frame;
       if (outgoing.connection >= kClientConnection || !frame.ParseFromString(outgoing.payload)) continue;
       for (const pb::SchedulerMessage& message : frame.messages()) {
@@ -144,12 +145,19 @@ class SchedulerTest : public testing::Test {
   std::map<uint64_t, std::vector<pb::AttemptId>> assigned_attempts_;  // By worker id.
   std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.
   std::set<uint64_t> ephemeral_worker_ids_;
+  pb::ClientReply last_client_reply_;
   std::unique_ptr<Scheduler> scheduler_;
   std::vector<std::string> journal_;
   std::map<uint64_t, uint64_t> session_epochs_;
 
  private:
   std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;  // By submit token.
+};
+
+// With --protect none, an output of rerun=never counts as saved with one copy, as it may be after a loss.
+class UnprotectedSchedulerTest : public SchedulerTest {
+ protected:
+  UnprotectedSchedulerTest() { options_.protection_mode = ProtectionMode::kNone; }
 };
 
 // The test issues the policy's commands.

@@ -48,27 +48,6 @@ TEST_F(StallTest, TaskThatLacksCpusWaitsWhileOnlyAStragglerAcceptsWork) {
   EXPECT_EQ(assigned_attempts_[5].size(), 1);
 }
 
-// `read` has failed, so only its hold keeps `fetch/x`, while `wide` keeps their component open. A mirroring job orders
-// no second copy of such an object.
-TEST_F(StallTest, MirroringJobAwaitsNoSecondCopyOfAnUnreferencedOutput) {
-  responsive_worker_ids_ = {1, 2};
-  connect_worker(1, 2);
-  const auto compiled_job = compile_json_lines(R"({"name":"bad","command":"false","outputs":["x"],"retries":0}
-{"name":"fetch","command":"true","outputs":["x"],"rerun":"never"}
-{"name":"wide","command":"true","outputs":["x"],"cpus":64}
-{"name":"read","command":"true","inputs":["bad/x","fetch/x","wide/x"]})");
-  const std::shared_ptr<Job> job = prepare_job(compiled_job.value().graph);
-  scheduler_->handle_submit(kClientConnection, "token", job);
-  job->totals.set_mirrors_outputs(true);
-  advance_time(kSecond);
-  connect_worker(2);
-  send_attempt_finished(1, {1, 0, 1}, pb::OUTCOME_FAILED);
-  advance_time(kSecond);
-  send_attempt_succeeded(1, {1, 1, 1}, {100});
-  advance_time(60 * kSecond);
-  EXPECT_EQ(query_status(1).job_status().task_counts().finished(), 1);
-}
-
 // Job 1 holds 100 MB of the only worker's 1 GiB.
 class CommitAdmissionTest : public SchedulerTest {
  protected:

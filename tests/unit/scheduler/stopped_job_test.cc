@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kHolderId = 2;
 
-class StoppedJobTest : public SchedulerTest {
+class StoppedJobTest : public UnprotectedSchedulerTest {
  protected:
   // Returns a few seconds after the holder is declared lost. No other worker has a copy.
   void stop_job_and_lose_holder(std::string_view rerun_mode) {

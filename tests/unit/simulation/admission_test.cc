@@ -11,6 +11,8 @@ constexpr uint64_t kMegabyte = 1'000'000;
 // With 0, tasks without hints share a small disk as they share a real one.
 const std::array<uint64_t, 2> kMinSharedDiskSizes = {SchedulerOptions().min_shared_disk_bytes, 0};
 
+constexpr char kStoreKey[] = R"(,"store":"file:///store")";
+
 class AdmissionTest : public testing::TestWithParam<PolicyKind> {
  protected:
   // Returns the name of the task's output as a JSON string. `inputs` is a list of those.
@@ -162,7 +164,7 @@ TEST_P(AdmissionTest, OutputThatIsPinnedAfterTwoRollbacksYieldsItsSpace) {
 }
 
 TEST_P(AdmissionTest, OrderReleasesOneInputFileBeforeALargeTaskReadsAnother) {
-  const std::string text = R"({"files":{"f2":"f2","f1":"f1"}}
+  const std::string text = R"({"files":{"f2":"f2","f1":"f1"},"store":"file:///store"}
 {"name":"a","outputs":["o"],"disk":1600,"command":["task","a","o:1600"]}
 {"name":"e","inputs":["a/o","d/o"],"outputs":["p","o"],"disk":8400,"command":["task","e","p:6900","o:1500"]}
 {"name":"c","inputs":["files/f2","b/o"],"outputs":["o"],"disk":500,"command":["task","c","o:500"]}
@@ -278,7 +280,7 @@ TEST_P(AdmissionTest, JobThatFilledASingleDiskGetsSecondCopiesWhenAWorkerJoins) 
 }
 
 // The loss of `split/large` changes `split/small`, and the rollback of `join` reads the download again.
-TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAPossibleRollback) {
+TEST_P(AdmissionTest, JobKeepsTheInputsOfAPossibleRollback) {
   job_text_ += fmt::format(R"({{"name":"fetch","inputs":[{}],"outputs":["o","log"],"disk":10000001,"rerun":"never",)"
                            R"("command":["task","fetch","o:10000000","log:1"]}}
 {{"name":"split","inputs":["fetch/log"],"outputs":["small","large"],"disk":8000001,)"
@@ -298,47 +300,47 @@ TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAPossibleRollback) {
 
 // The loss of `root/large` makes `stale` rerun. The hint of that task exceeds every disk, so it starts only after the
 // stall search has evicted its old output, which `last` still references.
-TEST_P(AdmissionTest, MirroringJobDoesNotRestoreTheEvictedOutputOfAStaleTask) {
+TEST_P(AdmissionTest, JobWithAStoreDoesNotRestoreTheEvictedOutputOfAStaleTask) {
   job_text_ += fmt::format(R"({{"name":"root","outputs":["small","large"],"disk":20000001,)"
                            R"("command":["task","root","--random-outputs","1","small:1","large:20000000"]}}
 {{"name":"stale","inputs":["root/small"],"outputs":["o"],"disk":50000000,"command":["task","stale","o:1000"]}}
 {{"name":"wait","inputs":["stale/o",{}],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
 {{"name":"last","inputs":["stale/o","wait/o","root/large"],"disk":1,"command":["task","last"]}})",
                            add_downloads(2));
-  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0));
+  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0, kStoreKey));
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
   EXPECT_GE(result.job_statuses.at(0).rerun_count(), 2);
 }
 
 // The loss of `root/large` rolls `join` back. Its other input derives from downloads that have been deleted.
-TEST_P(AdmissionTest, MirroringJobKeepsARollbackInputThatDerivesFromDeletedDownloads) {
+TEST_P(AdmissionTest, JobWithAStoreKeepsTheDownloadsThatARollbackReads) {
   job_text_ += fmt::format(R"({{"name":"root","outputs":["small","large"],"disk":20000001,)"
                            R"("command":["task","root","--random-outputs","1","small:1","large:20000000"]}}
 {{"name":"join","inputs":["root/small",{}],"outputs":["o"],"disk":1,"command":["task","join","--sleep-ms","5000","o:1"]}}
 {{"name":"wait","inputs":["join/o"],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
 {{"name":"last","inputs":["wait/o","root/large"],"disk":1,"command":["task","last"]}})",
                            add_downloads(2));
-  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0));
+  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0, kStoreKey));
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
   EXPECT_GE(result.job_statuses.at(0).rerun_count(), 2);
 }
 
-TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAnOutputThatExceedsTheOtherDisk) {
+TEST_P(AdmissionTest, JobWithAStoreKeepsTheInputsOfAnOutputThatExceedsTheOtherDisk) {
   job_text_ += fmt::format(R"({{"name":"large","inputs":[{}],"outputs":["a","b"],"disk":20000001,)"
                            R"("command":["task","large","a:20000000","b:1"]}}
 {{"name":"wait","inputs":["large/b"],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
 {{"name":"last","inputs":["wait/o","large/a"],"disk":1,"command":["task","last"]}})",
                            add_downloads(2));
-  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0));
+  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0, kStoreKey));
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
-  EXPECT_EQ(result.job_statuses.at(0).rerun_count(), 1);
+  EXPECT_EQ(result.job_statuses.at(0).rerun_count(), 2);  // Of `large`, and of the task that reduces the downloads.
 }
 
 // Two downloads and one summary fill a disk, so the summaries cannot get their second copies at the third download.
-TEST_P(AdmissionTest, JobThatWillMirrorCopiesItsOutputsBeforeTheDisksAreFull) {
+TEST_P(AdmissionTest, JobWhoseDownloadsFillTheDisksSurvivesALoss) {
   std::vector<std::string> summaries;
   for (const uint64_t summary_bytes : {4'500'000, 4'500'000, 1}) {
     rerun_mode_ = "never";
@@ -356,7 +358,7 @@ TEST_P(AdmissionTest, JobThatWillMirrorCopiesItsOutputsBeforeTheDisksAreFull) {
 }
 
 // In order, the job fits with two copies. A rerun of the first task would not fit beside a copy of the download.
-TEST_P(AdmissionTest, EarlyCopiesPreventARerunThatWouldDisplaceAnIrreplaceableCopy) {
+TEST_P(AdmissionTest, NoRerunDisplacesAnIrreplaceableCopy) {
   const std::string summary = add_task({add_task({}, 12 * kMegabyte, true)}, kMegabyte, true);
   const std::string key = add_task({summary}, 1, true);
   rerun_mode_ = "never";
@@ -395,14 +397,14 @@ TEST_P(AdmissionTest, JobThatAwaitsAWorkerKeepsItsHoldsWhileAnotherWaitsItsTurn)
     ASSERT_EQ(result.violation, "");
     const bool fits_disk = size_bytes == 6 * kMegabyte;
     EXPECT_EQ(result.job_statuses.at(1).state(), fits_disk ? "finished" : "failed");
-    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 10 * kMegabyte + 1);
+    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred() / kMegabyte, 10);
   }
 }
 
 // The workers share a machine, so the job gives up second copies instead of waiting.
-TEST_P(AdmissionTest, JobRestoresItsSecondCopiesAfterAShortage) {
+TEST_P(AdmissionTest, JobWithAStoreSurvivesALossAfterAShortage) {
   add_long_task(add_overlapping_downloads());
-  const JobScenario job = take_job(0, 0);
+  const JobScenario job = take_job(0, 0, kStoreKey);
   const WorkerSettings settings = {
       .disk_limit_bytes = 19 * kMegabyte, .link_bytes_per_second = 2e7, .machine_id = 1, .reports_exit = false};
   for (const uint32_t worker : {0, 1}) {
@@ -426,7 +428,8 @@ TEST_P(AdmissionTest, JobWaitsForAThirdMachineInsteadOfKeepingOneCopy) {
                                                   .status_interval_us = 200 * kSecond});
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
-  EXPECT_THAT(result.sampled_statuses.at(1).notes(), testing::ElementsAre(testing::HasSubstr("to keep two copies")));
+  EXPECT_THAT(result.sampled_statuses.at(1).notes(),
+              testing::ElementsAre(testing::HasSubstr("to keep its outputs with rerun=never")));
 }
 
 TEST_P(AdmissionTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnother) {
@@ -442,7 +445,7 @@ TEST_P(AdmissionTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnoth
 }
 
 // The job is expected to mirror for its last downloads, until a task without a hint writes half of a disk.
-TEST_P(AdmissionTest, EarlyCopiesYieldTheirSpaceBeforeThoseOfIrreplaceableObjects) {
+TEST_P(AdmissionTest, JobOnFullDisksKeepsTheCopiesOfIrreplaceableObjects) {
   const std::string first = add_task({}, 10 * kMegabyte, true);
   const std::string second = add_task({add_task({first}, 1, true)}, 10 * kMegabyte);
   rerun_mode_ = "never";
@@ -501,7 +504,7 @@ TEST_P(AdmissionTest, TakeoverLeavesSpaceForEarlierTasks) {
 }
 
 // With its early copies, the other job books 16 MB of a pool of 19 MB.
-TEST_P(AdmissionTest, EarlyCopiesOfAnotherJobDoNotLimitATakeover) {
+TEST_P(AdmissionTest, DownloadsOfAnotherJobDoNotLimitATakeover) {
   std::vector<JobScenario> jobs;
   for (const int failure_count : {9, 0}) {
     add_task({add_task({}, 2 * kMegabyte, true)}, 2 * kMegabyte, true, failure_count);
@@ -520,43 +523,6 @@ TEST_P(AdmissionTest, EarlyCopiesOfAnotherJobDoNotLimitATakeover) {
                       .deadline = 1000 * kSecond});
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(1).adopted_task_count(), 1);
-}
-
-// The failed task keeps the download for a takeover, and the job holds it for reruns until `large` needs its space.
-TEST_P(AdmissionTest, MirroringJobRestoresAnEvictedCopyForATakeoverOnce) {
-  if (GetParam() == PolicyKind::kHostile) GTEST_SKIP() << "This policy copies any object that is held for reruns.";
-  add_task({add_downloads(1)}, 1, true, /*failure_count=*/9);
-  job_text_ +=
-      R"({"name":"large","inputs":["t1/o"],"outputs":["o","log"],"disk":10000001,"command":["task","large","o:10000000","log:1"]}
-)";
-  add_long_task(R"("large/log")");
-  const SimulationResult result =
-      run_simulation({.policy = GetParam(),
-                      .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
-                      .jobs = {take_job(0, 0, R"(,"hold_on_failure":10)")},
-                      .deadline = 1000 * kSecond});
-  ASSERT_EQ(result.violation, "");
-  EXPECT_EQ(result.job_statuses.at(0).bytes_transferred() / kMegabyte, 20);
-}
-
-TEST_P(AdmissionTest, HeldJobRestoresAnEvictedCopyOnce) {
-  rerun_mode_ = "never";
-  const std::string download = add_task({}, 10 * kMegabyte, true);
-  rerun_mode_ = "consistent";
-  add_task({download}, 1, true, /*failure_count=*/9);
-  const JobScenario held_job = take_job(0, 0, R"(,"hold_on_failure":100)");
-  add_task({}, 10 * kMegabyte, true);
-  const SimulationResult result =
-      run_simulation({.policy = GetParam(),
-                      .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
-                      .jobs = {held_job, take_job(0, 50 * kSecond)},
-                      .deadline = 1000 * kSecond});
-  ASSERT_EQ(result.violation, "");
-  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
-  // The hostile policy may evict each of the two copies in turn.
-  if (GetParam() != PolicyKind::kHostile) {
-    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 20 * kMegabyte);
-  }
 }
 
 TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {

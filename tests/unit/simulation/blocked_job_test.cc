@@ -69,9 +69,10 @@ TEST(BlockedJobTest, UncollectedJobSurvivesOneLossAfterMirroringForAnotherJob) {
   }
 }
 
-TEST(BlockedJobTest, WaitingJobMirrorsForAJobThatFits) {
+TEST(BlockedJobTest, WaitingJobSpillsForAJobThatFits) {
   const pb::JobStatus status = run_behind(
-      R"({"name":"fetch","outputs":["o"],"disk":10000000,"rerun":"never","command":["task","fetch","o:10000000"]}
+      R"({"store":"file:///store"}
+{"name":"fetch","outputs":["o"],"disk":10000000,"rerun":"never","command":["task","fetch","o:10000000"]}
 {"name":"reduce","inputs":["fetch/o"],"outputs":["o"],"disk":1,"command":["task","reduce","o:1"]}
 {"name":"wide","inputs":["reduce/o"],"cpus":8,"command":["task","wide"]})",
       kFittingJob, 2);

@@ -41,20 +41,10 @@ TEST(ClosedPortTest, SchedulerRestartDoesNotCancelALongRerun) {
   }
 }
 
-TEST(ClosedPortTest, SecondCopyOfAnInputFileYieldsToAResult) {
-  Scenario scenario =
-      make_scenario(R"({"name":"job","files":{"f":"f"}}
-{"name":"a","inputs":["files/f"],"outputs":["o"],"results":["o"],"disk":41000000,"command":["task","a","o:40000000"]})",
-                    {{.disk_limit_bytes = 70 * kMegabyte}, {.disk_limit_bytes = 200 * kMegabyte}}, 60 * kSecond);
-  scenario.worker_hidden_from_clients = 1;
-  const pb::JobStatus status = run_last_job(scenario);
-  EXPECT_EQ(status.state(), "finished");
-  EXPECT_EQ(status.attempt_count(), 1);
-}
-
-// The first job makes the exclusions of worker 0 long. The second one fits worker 1 once its input file is deleted.
+// The first job makes the exclusions of worker 0 long. The second one fits worker 1 once its input file is in the
+// store.
 TEST(ClosedPortTest, JobThatFitsDoesNotWaitOutALongExclusion) {
-  Scenario scenario = make_scenario(R"({"name":"job","files":{"f":"f"}}
+  Scenario scenario = make_scenario(R"({"name":"job","files":{"f":"f"},"store":"file:///store"}
 {"name":"a","inputs":["files/f"],"outputs":["o"],"disk":41000000,"command":["task","a","o:40000000"]}
 {"name":"b","inputs":["a/o"],"outputs":["o"],"results":["o"],"disk":41000000,"command":["task","b","o:40000000"]})",
                                     {{.disk_limit_bytes = 100 * kMegabyte},

@@ -10,7 +10,7 @@ namespace {
 
 // Each of three samples is a chain whose first task has rerun=never, and whose last output is a result.
 JobScenario compile_chain_job(const std::vector<int>& sizes_kb) {
-  std::string text;
+  std::string text = "{\"store\":\"file:///store\"}\n";
   for (int sample = 0; sample < 3; ++sample) {
     for (size_t step = 0; step < sizes_kb.size(); ++step) {
       std::string keys = step == 0 ? R"("rerun":"never")" : fmt::format(R"("inputs":["s{}_{}/o"])", sample, step - 1);

@@ -42,18 +42,16 @@ TEST(PinnedScenarioTest, TakeoverOnMinimalDisksKeepsIrreplaceableInputs) {
   for (const uint64_t seed : {800002585, 800005296}) expect_no_violation(seed, Focus::kRedundancy, true);
 }
 
-TEST(PinnedScenarioTest, JobYieldsNoMirrorCopyOfANeverOutput) {
-  expect_no_violation(930001154, Focus::kRedundancy, true);
-}
+TEST(PinnedScenarioTest, JobYieldsNoCopyOfANeverOutput) { expect_no_violation(930001154, Focus::kRedundancy, true); }
 
-TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoMirroring) {
+TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoEviction) {
   for (const uint64_t seed : {1700315490, 1700319391})
     expect_no_violation(seed, Focus::kRedundancy, false, /*timing_count=*/4);
   for (const uint64_t seed : {1700404990, 1700406628, 6100091, 6101162, 1500500600})
     expect_no_violation(seed, Focus::kRedundancy, true, /*timing_count=*/2);
 }
 
-TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoMirroringUnderAHostilePolicy) {
+TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoEvictionUnderAHostilePolicy) {
   expect_no_violation(930002075, std::nullopt, false, /*timing_count=*/12, PolicyKind::kHostile);
 }
 

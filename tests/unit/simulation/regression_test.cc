@@ -150,21 +150,6 @@ TEST(RegressionTest, TakeoverAdoptsAnIrreplaceableOutputWhileItsHoldersReconnect
   }
 }
 
-// Another job evicts one copy of the held output and keeps that space, and the remaining holder then loses its disk.
-TEST(RegressionTest, TakeoverDoesNotRelyOnACopyWhoseSecondWasEvicted) {
-  for (const uint32_t worker : {0, 1}) {
-    Scenario scenario =
-        make_full_disk_takeover({{40 * kSecond + 200 * kMillisecond, FaultKind::kEmptyDisk, worker, kSecond}});
-    const auto filler =
-        R"({"name":"fill","outputs":["a"],"disk":60000000,"command":["task","fill","--sleep-ms","60000","a:60000000"]})";
-    scenario.jobs.push_back({.graph = compile_json_lines(filler).value().graph, .submit_time = 20 * kSecond});
-    const SimulationResult result = run_simulation(scenario);
-    ASSERT_EQ(result.violation, "");
-    EXPECT_EQ(std::ranges::count(result.job_statuses, "finished", &pb::JobStatus::state), 2);
-    for (const pb::JobStatus& status : result.job_statuses) EXPECT_EQ(status.adopted_task_count(), 0);
-  }
-}
-
 // Each step reads its own output of one root, and the root's first output differs in every rerun.
 int64_t count_max_rollback_reruns(uint64_t size_bytes, uint64_t disk_limit_bytes) {
   std::string outputs = R"("o0")", sizes = fmt::format(R"("o0:{}")", size_bytes);
@@ -346,8 +331,8 @@ TEST(RegressionTest, PartitionBetweenTwoWorkersIsBypassedWithoutARerun) {
 }
 
 // The inputs of finished steps are kept for reruns, and the last step needs the space of all of them.
-TEST(RegressionTest, JobDropsWhatOnlyRerunsNeedBeforeItFailsForSpace) {
-  std::string job = make_task("step0", "");
+TEST(RegressionTest, JobSpillsWhatOnlyRerunsNeedBeforeItFailsForSpace) {
+  std::string job = "{\"store\":\"file:///store\"}\n" + make_task("step0", "");
   for (int step = 1; step <= 4; ++step) {
     job += make_task(fmt::format("source{}", step), "", R"(,"rerun":"never")");
     job += make_task(fmt::format("step{}", step), fmt::format(R"("source{}/*","step{}/a")", step, step - 1));
@@ -364,7 +349,8 @@ TEST(RegressionTest, JobDropsWhatOnlyRerunsNeedBeforeItFailsForSpace) {
 
 TEST(RegressionTest, LargeTaskWithoutAHintGetsTheSpaceThatOnlyRerunsNeed) {
   const std::string job =
-      make_task("source", "", R"(,"rerun":"never")") + make_task("step", R"("source/*")") +
+      "{\"store\":\"file:///store\"}\n" + make_task("source", "", R"(,"rerun":"never")") +
+      make_task("step", R"("source/*")") +
       R"({"name":"last","inputs":["step/a"],"outputs":["a"],"command":["task","last","a:14000000"]})";
   Scenario scenario = make_scenario(job, 1, {});
   scenario.workers[0].disk_limit_bytes = 16'000'000;

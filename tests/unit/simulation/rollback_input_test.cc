@@ -8,13 +8,15 @@ namespace handoff::simulation {
 namespace {
 
 // The larger worker loses the output `large` while `finish` reads it, and returns after 900 s.
-pb::JobStatus run_job(int random_output_count, bool has_fixed_workers) {
-  const std::string text = fmt::format(
-      R"({{"name":"fetch","outputs":["o"],"disk":10000000,"rerun":"never","command":["task","fetch","o:10000000"]}}
+pb::JobStatus run_job(int random_output_count, bool has_fixed_workers, const std::string& job_line = "") {
+  const std::string text =
+      job_line +
+      fmt::format(
+          R"({{"name":"fetch","outputs":["o"],"disk":10000000,"rerun":"never","command":["task","fetch","o:10000000"]}}
 {{"name":"split","outputs":["small","large"],"disk":12001000,"command":["task","split","--random-outputs","{}","small:1000","large:12000000"]}}
 {{"name":"join","inputs":["fetch/o","split/small"],"outputs":["o"],"disk":1,"resources":{{"small":1}},"command":["task","join","o:1"]}}
 {{"name":"finish","inputs":["join/o","split/large"],"command":["task","finish","--sleep-ms","100000"]}})",
-      random_output_count);
+          random_output_count);
   const SimulationResult result = run_simulation(
       {.scheduler_options = {.has_fixed_workers = has_fixed_workers},
        .workers = {{.disk_limit_bytes = 19'000'000, .resource_counts = {{"small", 1}}},
@@ -33,10 +35,19 @@ TEST(RollbackInputTest, JobWaitsForSpaceAndKeepsTheLastCopy) {
   EXPECT_EQ(status.rerun_count(), 2);
 }
 
-TEST(RollbackInputTest, JobDoesNotWaitIfNoWorkerCanJoin) {
+TEST(RollbackInputTest, JobFailsForSpaceIfNoWorkerCanJoin) {
   const pb::JobStatus status = run_job(/*random_output_count=*/0, /*has_fixed_workers=*/true);
-  EXPECT_EQ(status.state(), "finished");
+  EXPECT_TRUE(has_failed_for_disk_space(status));
   EXPECT_LT(status.elapsed_seconds(), 600);
+}
+
+TEST(RollbackInputTest, JobWithAStoreDoesNotWait) {
+  for (const bool has_fixed_workers : {false, true}) {
+    const pb::JobStatus status =
+        run_job(/*random_output_count=*/1, has_fixed_workers, "{\"store\":\"file:///store\"}\n");
+    EXPECT_EQ(status.state(), "finished");
+    EXPECT_LT(status.elapsed_seconds(), 600);
+  }
 }
 
 }  // namespace

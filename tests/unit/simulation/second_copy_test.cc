@@ -60,32 +60,5 @@ TEST(SecondCopyTest, InputFileGetsCopyOnSecondMachineThatIsOverHalfFull) {
                                    {80 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}}});
 }
 
-TEST(SecondCopyTest, ThirdCopiesLeaveSpaceForATask) {
-  CompileOptions options;
-  std::string files;
-  std::string inputs;
-  for (uint64_t index = 0; index < 9; ++index) {
-    const std::string name = "file" + std::to_string(index);
-    const std::string separator = index == 0 ? "" : ",";
-    options.known_contents[name] = {10'000'000, {7, index + 1}};
-    files += fmt::format(R"({0}"{1}":"{1}")", separator, name);
-    inputs += fmt::format(R"({}"files/{}")", separator, name);
-  }
-  const std::string long_job = fmt::format(R"({{"files":{{{}}}}}
-{{"name":"long","inputs":[{}],"command":["task","long","--sleep-ms","300000"]}})",
-                                           files, inputs);
-  const std::string gpu_job =
-      R"({"name":"train","resources":{"gpu":1},"outputs":["a"],"disk":40000000,"command":["task","train","a:40000000"]})";
-  const WorkerSettings remote = {
-      .disk_limit_bytes = 100'000'000, .start_time = 20 * kSecond, .machine_id = 2, .resource_counts = {{"gpu", 1}}};
-  const SimulationResult result = run_simulation(
-      {.workers = {{.machine_id = 1}, {.machine_id = 1}, remote},
-       .jobs = {{.graph = compile_json_lines(long_job, options).value().graph}, compile_job(gpu_job, 60 * kSecond)},
-       .deadline = 2000 * kSecond});
-  ASSERT_EQ(result.violation, "");
-  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
-  EXPECT_LT(result.job_statuses.at(1).elapsed_seconds(), 10);
-}
-
 }  // namespace
 }  // namespace handoff::simulation

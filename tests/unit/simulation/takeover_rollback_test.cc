@@ -1,4 +1,4 @@
-// A takeover adopts a task with rerun=never whose output mirroring has deleted, and a rollback follows.
+// A takeover adopts a task with rerun=never whose output has been spilled, and a rollback follows.
 #include <gmock/gmock.h>
 
 #include "job/job_file.h"
@@ -11,7 +11,7 @@ namespace {
 // reruns `root`.
 std::shared_ptr<const JobGraph> compile_job(bool is_corrected) {
   const std::string text = fmt::format(
-      R"({{"hold_on_failure":60}}
+      R"({{"hold_on_failure":60,"store":"file:///store"}}
 {{"name":"fetch","outputs":["o"],"disk":10000000,"rerun":"never","command":["task","fetch","o:10000000"]}}
 {{"name":"split","outputs":["a","b"],"disk":2000,"command":["task","split","--random-outputs","2","a:1000","b:1000"]}}
 {{"name":"join","inputs":["fetch/o","split/a"],"outputs":["o"],"disk":1,"command":["task","join","o:1"]}}
@@ -36,7 +36,8 @@ TEST(TakeoverRollbackTest, AdoptedOutputStaysWhileARerunIsOpen) {
   const pb::JobStatus& status = result.job_statuses.at(1);
   EXPECT_THAT(status.errors(), testing::IsEmpty());
   EXPECT_EQ(status.state(), "finished");
-  EXPECT_EQ(status.rerun_count(), 2);  // Of `root` and `middle`.
+  EXPECT_EQ(status.rerun_count(),
+            7);  // `root` rolls back `middle`, whose input makes `split` rerun and roll back its readers.
 }
 
 }  // namespace

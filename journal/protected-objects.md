@@ -1,0 +1,55 @@
+# Protected objects
+
+**Problem.** Release 0.5.0 treated the second copy of a `rerun = "never"` output as negotiable. Twelve stall steps, mirroring, early copies and
+third copies each could give it up or put it on the wrong machine, and each fix of one case opened another. Three faults showed that on real processes
+or in the simulator:
+
+- Copies ignored zones. With six machines in three stated zones, 19 of 90 such outputs had both copies in one zone, and its loss failed the job.
+- A stall step evicted such copies "if the job fits one disk". One lost worker then failed the job.
+- A task counted as saved with one copy if the second worker had not joined yet.
+
+**Decision.** [One rule](../docs/scheduler-core.md#protected-objects), which nothing waives. The protection of a set of copies is a pair: the widest
+separation between two of them (worker, machine, zone), and whether one is persistent. A copy is made if it raises that pair, and a replica may be deleted
+only if it adds nothing to it. That single comparison replaces third copies, the choice of a second machine and the seven costs of an eviction.
+
+## Options
+
+These counts of finished jobs were made on a prototype of 0.5.0, in the simulator.
+
+| Design | Default mode, 2,000 seeds | `--minimal-disks`, 1,000 seeds | The same, with disks for the new peak |
+|---|--:|--:|--:|
+| 0.5.0 | 2,174 | 917 | 922 |
+| No eviction and no mirroring (chosen) | 2,170 | 848 | 924 |
+| Mirroring from the start | | 819 | |
+
+The cost is a higher peak: protected objects count for as long as a rerun could read them. A store removes that cost, and so does `never` on the
+step that reduces the data.
+
+The prototype left a puzzle: with `--hold`, 4 of 3,000 seeds failed for space although the new peak fitted. The implementation showed the same symptom in 6 of
+300 seeds of `--hold --minimal-disks`. In the two that were traced, a task had failed, and the job kept that task's protected inputs for a takeover. They stay to the end of the job,
+so they belong to the peak. Admission books them without a release, and the checker counts them.
+
+## Smaller decisions
+
+| Question | Choice | Why |
+|---|---|---|
+| Should `--protect none` still make second copies where it can? | No | They would be evictable, which needs the restoration logic that this change deletes. A cluster with a public address never gets `none` by default |
+| May a worker whose drain is paused hold a protecting copy? | No | The pause ends with the stall |
+| Does a requested drain delete a copy that no peer can take? | No, it waits | Its exit code 0 says that the directory can be deleted |
+| A takeover while the only holder is absent | The client repeats its submit | Adopting an output without a holder failed the new job ten minutes later. The scheduler cannot hold the request, because the client waits 60 s for a reply |
+| A failure domain with few disks | Tasks ahead of the order get half of its space | An exact booking would need a second banker's algorithm. Shrinking the whole pool to twice that domain would throttle a job with one small such output |
+
+## A commit is final
+
+A rollback used to fail a finished `never` task, and with it every consumer of its intact output. Now the rerun that would cause it is rejected. Rejecting
+alone is not enough: a `never` task could still finish while a rollback was on its way to its inputs. So it stays `saving` until that rollback has ended.
+
+The next resume must not adopt the rejected task again, or it would fail in the same way for ever. The held job's list of unreproduced fingerprints prevents that.
+
+On the prototype, mirroring had hidden some of these failures (9 became 18 on minimal disks). So the default policy copies the outputs of `consistent`
+ancestors at once.
+
+## The index of durable holders
+
+200,000 tasks on 10,000 emulated workers hung, because counting the durable copies of a reference visited all of its holders, once per holder. On a
+prototype, an index cut that turn from 14 s to 0.4 s. Here the durable holders are a prefix of `Object::holders`, which costs four bytes per object.

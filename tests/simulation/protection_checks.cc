@@ -1,0 +1,132 @@
+// The part of PromiseChecker that checks the copies of input files and of the outputs of rerun=never. It shares no code
+// with the scheduler's protection.
+#include "simulation/promise_checker.h"
+#include "simulation/protection_mode.h"
+#include "simulation/violation.h"
+#include "simulation/worker_machine.h"
+
+namespace handoff::simulation {
+namespace {
+
+// Whether a task or the collector has to read `object`, or the loss of a consumer's output would make it so.
+bool is_certainly_retained(const JobHistory& job, ObjectIndex object) {
+  return job.is_needed(object) || std::ranges::any_of(job.graph.get_consumers(object), [&](TaskIndex consumer) {
+           return job.get_rerun_mode(consumer) != RerunMode::kNever &&
+                  std::ranges::any_of(job.graph.get_outputs(consumer),
+                                      [&](ObjectIndex output) { return job.is_needed(output); });
+         });
+}
+
+bool has_two_workers(const std::vector<uint32_t>& workers) {
+  return std::ranges::any_of(workers, [&](uint32_t worker) { return worker != workers.front(); });
+}
+
+}  // namespace
+
+bool PromiseChecker::is_protecting(const std::vector<uint32_t>& workers, bool uses_zones) const {
+  const ProtectionMode mode = get_protection_mode(world_.scenario);
+  if (mode == ProtectionMode::kNone) return !workers.empty();
+  return std::ranges::any_of(workers, [&](uint32_t first_index) {
+    const WorkerSettings& first = world_.scenario.workers[first_index];
+    return !first.is_ephemeral && std::ranges::any_of(workers, [&](uint32_t second_index) {
+      const WorkerSettings& second = world_.scenario.workers[second_index];
+      if (mode == ProtectionMode::kWorker || first_index == second_index) return first_index != second_index;
+      return uses_zones ? first.zone != second.zone : first.machine_id == 0 || first.machine_id != second.machine_id;
+    });
+  });
+}
+
+bool PromiseChecker::has_two_healthy_zones() const {
+  const std::vector<uint32_t> workers = replicas_.list_healthy_workers(turn_time_);
+  return world_.scenario.has_stated_zones && std::ranges::any_of(workers, [&](uint32_t worker) {
+           return world_.scenario.workers[worker].zone != world_.scenario.workers[workers.front()].zone &&
+                  std::max(first_lease_times_[worker], first_lease_times_[workers.front()]) < first_event_time_;
+         });
+}
+
+void PromiseChecker::check_protection(JobHistory& job, TaskIndex task) {
+  const bool has_large_disks = world_.scenario.workers[0].disk_limit_bytes == WorkerSettings().disk_limit_bytes;
+  for (const ObjectIndex output : job.list_outputs(task)) {
+    if (!job.is_live() || job.hold_time || !is_certainly_retained(job, output) || job.is_in_store(output)) continue;
+    const std::vector<uint32_t> holders =
+        replicas_.list_durable_holders(job.journaled.id, output, job.get_content(output));
+    // An input file waits only for a copy that can be made at once.
+    const auto is_certain_peer = [&](uint32_t worker) {
+      return first_lease_times_[worker].value_or(first_event_time_) < first_event_time_;
+    };
+    std::vector<uint32_t> peers = replicas_.list_healthy_workers(turn_time_);
+    std::erase_if(peers, std::not_fn(is_certain_peer));
+    const bool must_wait =
+        job.is_never_output(output) || (job.is_input_file(output) && has_large_disks && is_protecting(peers, false));
+    SIMULATION_EXPECT(!must_wait || is_protecting(holders, has_two_healthy_zones()),
+                      "promise 3: job={} object={} counts as saved with unprotected copies on the workers {}",
+                      job.journaled.id, output, fmt::join(holders, ","));
+  }
+}
+
+void PromiseChecker::check_protected_delete(uint64_t worker_id, const ObjectId& id, const ObjectContent& content,
+                                            bool is_shutdown) {
+  const JobHistory& job = get_job(id.job);
+  const ObjectIndex object = id.object;
+  // The drain of a worker whose peers cannot take an input file leaves it with fewer copies.
+  const bool is_protected = job.is_never_output(object) || (job.is_input_file(object) && !is_shutdown);
+  if (!is_protected || !job.is_live() || !job.journaled.tasks[job.graph.get_producer(object)].has_committed() ||
+      job.get_content(object) != content || job.is_in_store(object) ||
+      !(is_certainly_retained(job, object) || (job.is_never_output(object) && must_keep_for_takeover(job, object))))
+    return;
+  const std::vector<uint32_t> holders = replicas_.list_durable_holders(id.job, object, content);
+  std::vector<uint32_t> earlier_holders = holders;
+  earlier_holders.push_back(replicas_.get_worker_index(worker_id));
+  const bool uses_zones = has_two_healthy_zones();
+  const bool needs_two_copies = get_protection_mode(world_.scenario) != ProtectionMode::kNone;
+  SIMULATION_EXPECT(is_protecting(holders, uses_zones) == is_protecting(earlier_holders, uses_zones) &&
+                        (!needs_two_copies || has_two_workers(holders) == has_two_workers(earlier_holders)),
+                    "promise 3: the scheduler deletes {} on w{}, which leaves unprotected copies on the workers {}", id,
+                    earlier_holders.back(), fmt::join(holders, ","));
+}
+
+void PromiseChecker::record_protected_objects(JobHistory& job) const {
+  for (ObjectIndex object = 0; job.is_live() && object < job.graph.get_object_count(); ++object) {
+    if ((job.is_never_output(object) || job.is_input_file(object)) && !job.protected_objects.contains(object) &&
+        job.journaled.tasks[job.graph.get_producer(object)].has_committed() &&
+        (job.is_in_store(object) ||
+         (get_protection_mode(world_.scenario) != ProtectionMode::kNone &&
+          has_two_workers(replicas_.list_durable_holders(job.journaled.id, object, job.get_content(object))))))
+      job.protected_objects.insert(object);
+  }
+}
+
+bool PromiseChecker::contradicts_never_task(const JobHistory& job, TaskIndex task,
+                                            const AttemptHistory& attempt) const {
+  const TaskRow& row = job.journaled.tasks[task];
+  if (!attempt.outputs || !row.has_committed() || (job.get_rerun_mode(task) == RerunMode::kEquivalent && !row.is_stale))
+    return false;
+  std::vector<bool> is_changed(job.graph.get_object_count());
+  for (const auto& [object, content] : *attempt.outputs) is_changed[object] = content != job.get_content(object);
+  for (const TaskIndex other : job.graph.get_topological_order()) {
+    if (!job.journaled.tasks[other].has_committed() ||
+        std::ranges::none_of(job.graph.get_inputs(other), [&](ObjectIndex input) -> bool { return is_changed[input]; }))
+      continue;
+    if (job.get_rerun_mode(other) == RerunMode::kNever) return true;
+    for (const ObjectIndex output : job.graph.get_outputs(other)) is_changed[output] = true;
+  }
+  return false;
+}
+
+uint64_t PromiseChecker::find_protecting_disk(const JobHistory& job) const {
+  const auto objects = std::views::iota(ObjectIndex{0}, job.graph.get_object_count());
+  if (std::ranges::none_of(objects, [&](ObjectIndex object) { return job.is_never_output(object); })) return UINT64_MAX;
+  const std::vector<WorkerSettings>& settings = world_.scenario.workers;
+  const bool uses_zones = has_two_healthy_zones();
+  const std::vector<uint32_t> workers = replicas_.list_healthy_workers(turn_time_);
+  uint64_t size_bytes = 0;
+  for (const uint32_t first : workers) {
+    for (const uint32_t second : workers) {
+      if (!is_protecting({first, second}, uses_zones)) continue;
+      size_bytes = std::max(size_bytes, std::min(settings[first].disk_limit_bytes, settings[second].disk_limit_bytes));
+    }
+  }
+  return size_bytes;
+}
+
+}  // namespace handoff::simulation
