@@ -48,3 +48,14 @@ call cannot exit. So a submit reads paths in up to eight child processes, and fa
 
 `HANDOFF_TASK_INDEX` was unset unless the job named it, so every task of an installed script used the same seed. Putting the index into every fingerprint
 would rerun a cohort after one removed sample. It is now always set and recorded by fingerprint, and a moved index is a changed variable, with one choice.
+
+## Costs
+
+Three alternating runs each, on a machine with a load of over 100 on 32 cores, so only the order of magnitude holds:
+
+| Case | Without the table | With it |
+|---|---|---|
+| A dry run of 100,000 tasks with one file each, CPU time | 1.3 to 1.4 s, with the search of 0.5.0 | 4.0 to 4.5 s |
+| 2,000 tasks that run `true` on one local worker, elapsed time | 1.4 to 1.8 s | 1.9 to 2.2 s, with one entry that is checked twice per task |
+
+A directory whose symbolic links form a cycle is refused, because its version comes from the listing that an import copies. Release 0.5.0 compared it.

@@ -112,12 +112,13 @@ std::vector<std::string> compare_definitions(const Definition& earlier, const De
 
 }  // namespace
 
-std::string format_definitions(const JobGraph& graph) {
+std::string format_definitions(const JobGraph& graph, bool has_new_declarations) {
   std::string text(kHeader);
   std::string labels;
   Definition definition;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
-    if (graph.get_settings(task).is_upload) continue;
+    const bool may_have_declared = has_new_declarations && !graph.get_data().get_external_inputs(task).empty();
+    if (graph.get_settings(task).is_upload && !may_have_declared) continue;
     definition.assign_task(graph, task);
     if (definition.labels != labels) text += fmt::format("parts{}\n", labels = definition.labels);
     fmt::format_to(std::back_inserter(text), FMT_COMPILE("{:x}\t{:x}\t{}\n"), hash_task_name(graph, task),

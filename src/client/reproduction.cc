@@ -103,6 +103,7 @@ absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
   for (const ObjectIndex input : graph.get_inputs(task)) is_result[input] = is_run(graph.get_producer(input));
 
   Reproduction reproduction{.job = job};
+  reproduction.job.external_suggestion.clear();  // The job that recomputes the inputs must be able to resume.
   reproduction.task_count = std::ranges::count_if(graph.get_topological_order(), is_run);
   HANDOFF_ASSIGN_OR_RETURN(const auto selected, replace_results(graph, is_result));
   HANDOFF_ASSIGN_OR_RETURN(

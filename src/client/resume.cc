@@ -244,7 +244,10 @@ absl::Status check_live_job_current(const CompiledJob& job, const Manifest& mani
 }
 
 absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStore& store, Manifest* manifest) {
-  HANDOFF_RETURN_IF_ERROR(store.append_definitions(format_definitions(*resumed.job.graph)));
+  // This covers --only without --resume, which also reads the results of earlier jobs.
+  HANDOFF_RETURN_IF_ERROR(check_external_table(resumed.job, !resumed.kept_results.empty(), [](std::string_view) {}));
+  HANDOFF_RETURN_IF_ERROR(
+      store.append_definitions(format_definitions(*resumed.job.graph, !resumed.declaration_lines.empty())));
   const uint64_t planned_revision = manifest->revision;
   const int64_t now_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   const pb::OutsideState state = list_outside_state(resumed.job.graph->get_data());

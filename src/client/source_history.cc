@@ -53,7 +53,8 @@ int64_t read_resolution_time_ns(const fs::path& path, int remaining_link_count) 
   for (const fs::path& component : path) {
     struct stat status;
     const fs::path parent = prefix;
-    if (::lstat((prefix /= component).c_str(), &status) != 0)
+    prefix /= component;
+    if (::lstat(prefix.c_str(), &status) != 0)
       return ::stat(parent.c_str(), &status) == 0 ? std::max(time_ns, get_change_time(status)) : INT64_MAX;
     // A change of a directory's entries sets both of its times, and a rename only the change time.
     if (!S_ISDIR(status.st_mode) || get_change_time(status) != get_modification_time(status))

@@ -35,21 +35,24 @@ size_t count_outside_entries(const GraphData& data) {
 }
 
 void add_outside_entry(const GraphData& data, size_t index, pb::OutsideState* state) {
-  if (index < data.spellings.size()) {
+  const size_t first_record = data.spellings.size();
+  const size_t first_listing = first_record + data.external_records.size();
+  const size_t first_task = first_listing + data.external_listings.size();
+  if (index < first_record) {
     const std::string_view key = data.get_string(data.spellings[index].key);
     if (key.starts_with('/')) return;  // Releases up to 0.5.0 also stored paths there.
     state->add_spelling_keys(key.data(), key.size());
     state->add_spelling_digests(data.spellings[index].digest);
-  } else if ((index -= data.spellings.size()) < data.external_records.size()) {
-    const ExternalRecord& record = data.external_records[index];
+  } else if (index < first_listing) {
+    const ExternalRecord& record = data.external_records[index - first_record];
     if (record.version_hash == 0) return;
     state->add_path_hashes(record.path_hash);
     state->add_version_hashes(record.version_hash);
-  } else if ((index -= data.external_records.size()) < data.external_listings.size()) {
-    state->add_listing_hashes(data.external_listings[index]);
-  } else if (index -= data.external_listings.size(); data.get_template(index).arguments != kEmptyString) {
-    state->add_task_fingerprints(data.tasks[index].fingerprint);
-    state->add_task_indexes(data.tasks[index].index_in_array);
+  } else if (index < first_task) {
+    state->add_listing_hashes(data.external_listings[index - first_listing]);
+  } else if (const TaskIndex task = index - first_task; data.get_template(task).arguments != kEmptyString) {
+    state->add_task_fingerprints(data.tasks[task].fingerprint);
+    state->add_task_indexes(data.tasks[task].index_in_array);
   }
 }
 

@@ -166,7 +166,7 @@ std::string suggest_external_table(const GraphData& data, JobFormat format) {
   if (suggestion.is_empty()) return "";
   return fmt::format(
       "the job has absolute paths or URLs, and no table \"external\" that says which of them tasks read. Add the lines "
-      "below, without the paths that tasks only write, or add {} if nothing needs tracking:\n{}",
+      "below, without what a step does not read, or add {} if nothing needs tracking:\n{}",
       format == JobFormat::kToml ? "`external = {}` at the top" : "`\"external\":{}` to the job's line",
       suggestion.format_text(format));
 }

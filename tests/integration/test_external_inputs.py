@@ -8,7 +8,8 @@ import threading
 
 import pytest
 from external_project import Project
-from harness import read_tree, run_handoff
+from handoff import Client, InvalidJobError, Job
+from harness import BINARY, read_tree, run_handoff
 
 
 @pytest.fixture
@@ -115,6 +116,42 @@ def test_url_is_tracked_by_its_version(cluster, results, data):
             assert read_tree(results) == {"a/x": "newer"}
         finally:
             server.shutdown()
+
+
+@pytest.mark.parametrize("entry", ["ref/part", "ref/"])
+def test_object_or_prefix_in_s3_is_tracked_by_its_etags(bucket, cluster, results, entry):
+    task = {"name": "a", "command": "touch out/x", "inputs": "external/ref", "outputs": "x", "results": "x"}
+    job = cluster.write_job([{"external": {"ref": f"{bucket.url}/{entry}"}}, task])
+    for contents, task_count in [(b"old", 1), (b"old", 0), (b"new", 1)]:
+        bucket.put_object("ref/part", contents)
+        assert f" {task_count} remain" in cluster.run("run", job, "--results", results, "--resume").stderr
+
+
+def test_python_job_declares_its_inputs(cluster, results, data):
+    def resume_job(job, inputs):
+        job.add_task("a", f"cp {data}/ref out/x", inputs=inputs, outputs=["x"], results=["x"])
+        Client(cluster.access_file, program=BINARY).run_job(job, results, resume=True)
+        return read_tree(results)["a/x"]
+
+    with pytest.warns(UserWarning, match="--resume will refuse"):
+        assert resume_job(Job("undeclared"), []) == "ref "
+    (data / "ref").write_text("new")
+    with pytest.raises(InvalidJobError, match='"external":{"ref":'):
+        resume_job(Job("undeclared"), [])
+    assert resume_job(Job("empty", external={}), []) == "ref "
+    job = Job("declared")
+    assert resume_job(job, [job.add_external("ref", data / "ref")]) == "new"
+
+
+def test_reproduce_continues_after_a_failure_in_a_job_without_the_table(tmp_path):
+    project = Project(tmp_path / "project")
+    project.write_job(has_table=False)
+    (project.directory / "B").unlink()
+    arguments = ["reproduce", project.job_file, "call", "--local", 1, "--directory", tmp_path / "call"]
+    run_handoff(*arguments, exit_code=1)
+    project.replace_file("B", "b")
+    run_handoff(*arguments)
+    assert (tmp_path / "call/work/in/sort/B/o").read_text() == "b."
 
 
 def test_reproduce_links_the_inputs_and_uses_current_results(tmp_path):

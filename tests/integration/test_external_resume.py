@@ -110,6 +110,14 @@ def test_job_without_the_table_is_refused_and_told_what_to_add(project):
     assert project.read_call() == "new.B."
 
 
+def test_only_does_not_use_upstream_results_of_a_job_without_the_table(project):
+    project.write_job(has_table=False)
+    arguments = ["run", project.job_file, "--results", project.results, "--local", 1]
+    run_handoff(*arguments, "--only=sort")
+    project.replace_file("A", "new")
+    assert "cannot tell what is current" in run_handoff(*arguments, "--only=call", exit_code=2).stderr
+
+
 def test_empty_table_tracks_nothing(project):
     project.write_job()
     assert "warning" not in project.resume().stderr
@@ -133,6 +141,7 @@ def test_entries_that_are_declared_later_recompute_only_what_has_changed(project
     (project.directory / "program").chmod(0o755)
     assert project.list_remaining_tasks() == []
     project.replace_file("B", "newer")
+    assert "align/B: input external/reads has changed, and" in project.resume("--dry-run").stdout
     project.resume()
     assert project.read_call() == "new.newer.c."
 
