@@ -141,7 +141,8 @@ class Launcher {
   absl::StatusOr<pid_t> spawn_child(const std::string& name, std::vector<std::string> arguments) {
     arguments.insert(arguments.end(), {"--access", get_cluster_access_path(options_.directory)});
     const fs::path log_path = options_.directory / (name + ".log");
-    HANDOFF_ASSIGN_OR_RETURN(const pid_t id, spawn_handoff(arguments, log_path, ChildLifetime::kBoundToParent));
+    HANDOFF_ASSIGN_OR_RETURN(const pid_t id, spawn_handoff(arguments, log_path, ChildLifetime::kBoundToParent,
+                                                           /*passes_credentials=*/arguments.front() == "worker"));
     children_[id] = log_path;
     return id;
   }

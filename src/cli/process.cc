@@ -14,11 +14,16 @@ constexpr int kWakeSignal = SIGURG;
 }  // namespace
 
 absl::StatusOr<pid_t> spawn_handoff(std::vector<std::string> arguments, const std::filesystem::path& log_path,
-                                    ChildLifetime lifetime) {
+                                    ChildLifetime lifetime, bool passes_credentials) {
   std::error_code error;
   std::string program = std::filesystem::read_symlink("/proc/self/exe", error);
   if (error) return make_errno_status(error.value(), "/proc/self/exe");
-  return spawn_program(std::move(program), std::move(arguments), {log_path, lifetime});
+  std::vector<std::string> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (passes_credentials || !std::string_view(*variable).starts_with("AWS_")) variables.emplace_back(*variable);
+  }
+  return spawn_program(std::move(program), std::move(arguments),
+                       {.log_path = log_path, .lifetime = lifetime, .environment = std::move(variables)});
 }
 
 void close_other_descriptors(std::vector<int> kept_descriptors) {

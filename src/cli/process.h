@@ -14,8 +14,9 @@
 namespace handoff {
 
 // Starts this program with `arguments`. Its stdout and stderr are appended to `log_path`; it inherits no descriptor.
+// Without `passes_credentials`, it gets none of the AWS_* variables.
 absl::StatusOr<pid_t> spawn_handoff(std::vector<std::string> arguments, const std::filesystem::path& log_path,
-                                    ChildLifetime lifetime);
+                                    ChildLifetime lifetime, bool passes_credentials = true);
 
 // Closes every descriptor above stderr, except those of `kept_descriptors`, which must not be empty.
 void close_other_descriptors(std::vector<int> kept_descriptors);

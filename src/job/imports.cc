@@ -68,10 +68,8 @@ Sources read_import_sources(std::span<const std::string> urls, const CompileOpti
 }
 
 uint64_t compute_import_disk_bytes(const ImportRecord& import) {
-  // Covers the path lists of the sandbox, and the headers of an archive with a few dozen entries.
-  constexpr uint64_t kFileOverheadBytes = 4 << 10;
-  constexpr uint64_t kDirectoryOverheadBytes = 256 << 10;
-  return import.is_directory ? 2 * import.size_bytes + kDirectoryOverheadBytes : import.size_bytes + kFileOverheadBytes;
+  constexpr uint64_t kArchiveHeaderBytes = 256 << 10;  // For a few hundred entries. The worker claims more if needed.
+  return import.is_directory ? 2 * import.size_bytes + kArchiveHeaderBytes : std::max<uint64_t>(import.size_bytes, 1);
 }
 
 std::string parse_store_url(std::string_view text) {

@@ -51,8 +51,8 @@ void print_scenario(const Scenario& scenario) {
 }
 
 int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
-  Scenario scenario =
-      generate_random_scenario(seed, options.has_minimal_disks ? std::optional(Focus::kRedundancy) : std::nullopt);
+  Scenario scenario = generate_random_scenario(
+      seed, options.has_minimal_disks ? std::optional(Focus::kRedundancy) : std::nullopt, options.has_imports);
   scenario.is_traced = options.is_traced;
   scenario.policy = options.policy;
   if (options.has_unreachable_worker) {

@@ -16,6 +16,7 @@ struct FaultModeOptions {
   bool holds_jobs = false;              // See hold_scenario.h.
   bool has_minimal_disks = false;       // Every seed has Focus::kRedundancy.
   bool has_unreachable_worker = false;  // A further worker has a data port that no client ever reaches.
+  bool has_imports = false;             // The files of the jobs are URLs, which suffer outages.
   bool is_traced = false;
 };
 

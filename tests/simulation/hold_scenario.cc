@@ -27,6 +27,8 @@ void edit_job(Random& random, JobScenario& job, std::string_view option, char di
     absl::StrReplaceAll({{prefix, prefix + digit}}, &lines[index]);
   CompileOptions options;
   for (ObjectIndex object = 0; object < job.graph->get_object_count(); ++object) {
+    if (const auto source = job.graph->find_import_source(job.graph->get_producer(object)))
+      options.known_contents[source->location()] = {source->size_bytes()};
     if (!job.graph->get_settings(job.graph->get_producer(object)).is_upload) continue;
     const std::string name = job.graph->get_object_name(object);
     options.known_contents[name.substr(name.find('/') + 1)] =

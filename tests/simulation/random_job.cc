@@ -74,7 +74,7 @@ class JobGenerator {
   NamedObject add_file(const std::string& name) {
     const std::string source = has_imports_ ? "s3://sources/" + name : name;
     const NamedObject file = {fmt::format("\"files/{}\"", name), draw_object_size()};
-    options_.known_contents[source] = {file.size_bytes, {random_.draw_bits(), 1}};
+    options_.known_contents[source] = {file.size_bytes, has_imports_ ? Checksum() : Checksum{random_.draw_bits(), 1}};
     file_entries_.push_back(fmt::format(R"("{}":"{}")", name, source));
     return file;
   }

@@ -122,6 +122,7 @@ void TaskRunner::start_import(Sandbox& sandbox) {
     Sandbox& sandbox = get_sandbox(id);
     if (!failure) return schedule_step(sandbox, 0, &TaskRunner::write_next_outputs);
     end_processes(sandbox, std::nullopt);
+    world_.observer->observe_disk_error(sandbox.attempt);  // Like that, an outage is not the task's failure.
     host_.deliver_event(make_exit_event(id, pb::OUTCOME_STORAGE_UNAVAILABLE));
   };
   sandbox.import_transfer = Transfer::start_transfer(world_, {.source = world_.network.get_store_node(),

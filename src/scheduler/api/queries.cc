@@ -6,6 +6,7 @@
 #include "protocol/environment.h"
 #include "scheduler/api/status.h"
 #include "scheduler/core/digests.h"
+#include "scheduler/core/imports.h"
 #include "scheduler/core/usage.h"
 
 namespace handoff {
@@ -126,6 +127,10 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
     details->set_worker_address(worker.data_address);
   }
   if (!job.is_live()) return;
+  if (const StorageFailures* outage = find_source_outage(job, task)) {
+    details->add_explanation("it keeps trying to reach its source: " + outage->message);
+    if (job.tasks[task].is_delayed) return;
+  }
   if (row.state == TaskState::kPending && job.tasks[task].is_delayed) {
     const TimeUs delay_us = job.graph->get_settings(task).get_retry_delay_us(row.failure_count);
     return details->add_explanation(fmt::format("it waits for its retry_delay of {} after attempt {}",

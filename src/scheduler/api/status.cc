@@ -1,4 +1,5 @@
 #include "scheduler/api/status.h"
+#include "scheduler/core/imports.h"
 
 #include <absl/time/time.h>
 
@@ -46,8 +47,8 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
                     "absence until it has lasted {}",
                     names.size(), names.front(), format_duration(get_absence_timeout(core.get_options()))));
   }
-  if (job.delayed_task_count > 0) {
-    status->add_notes(fmt::format("{} tasks wait for their retry_delay", job.delayed_task_count));
+  if (const uint32_t count = job.delayed_task_count - count_delays_for_outages(job); count > 0) {
+    status->add_notes(fmt::format("{} tasks wait for their retry_delay", count));
   }
   if (!job.background_processes.empty()) {
     const auto& [task, processes] = *job.background_processes.begin();

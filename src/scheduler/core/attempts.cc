@@ -11,6 +11,7 @@
 #include "scheduler/core/commit.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/health.h"
+#include "scheduler/core/imports.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/retry_delays.h"
@@ -30,6 +31,9 @@ Attempt* find_attempt(const State& state, WorkerEntry& worker, const pb::Attempt
   if (entry == worker.attempts.end()) return nullptr;
   return state.get_job(entry->first).get_row(id.task()).attempt_count == id.attempt() ? &entry->second : nullptr;
 }
+
+// An import has none, so it cannot be the cause of a worker's exit.
+bool has_command(const Job& job, TaskIndex task) { return !job.graph->get_settings(task).is_import; }
 
 // Makes the task pending again, with `row` as its row.
 void requeue_task(State& state, Job& job, TaskIndex task, TaskRow row) {
@@ -66,6 +70,8 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
   }
   if (outcome == pb::OUTCOME_INPUT_WRITTEN) {
     entry.needs_input_copies = true;
+  } else if (outcome == pb::OUTCOME_SOURCE_CHANGED) {
+    return true;  // No worker is to blame.
   } else if (outcome == pb::OUTCOME_LINK_REFUSED) {
     entry.has_refused_link = true;
   } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
@@ -100,8 +106,8 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   TaskRow row = job.get_row(task);
   row.failure_count += uses_retry ? 1 : 0;
   if (exit.outcome() == pb::OUTCOME_BACKGROUND_TIMEOUT || exit.outcome() == pb::OUTCOME_UNDECLARED_OUTPUT ||
-      exit.outcome() == pb::OUTCOME_LOG_REOPENED) {
-    // The cause is in the job file, so the failure uses up the retries.
+      exit.outcome() == pb::OUTCOME_LOG_REOPENED || exit.outcome() == pb::OUTCOME_SOURCE_CHANGED) {
+    // The cause is in the job file or in its sources, so the failure uses up the retries.
     row.failure_count = job.graph->get_settings(task).retries + 1;
   }
   // A program such as the JVM enforces its own limit, so any failure may be a lack of memory.
@@ -134,7 +140,7 @@ bool is_last_attempt(uint64_t loss_count, uint64_t max_loss_count) {
 // Requeues the task without using a retry. But it may be what makes its workers exit, as by a shutdown of the machine.
 void discard_attempt(State& state, Job& job, TaskIndex task, const WorkerEntry& worker, const pb::AttemptExit& exit) {
   const uint64_t max_signal_count = std::min<uint64_t>(uint64_t{2} * state.options.max_worker_losses, UINT8_MAX);
-  const bool was_signaled = exit.outcome() == pb::OUTCOME_KILLED && exit.follows_signal();
+  const bool was_signaled = exit.outcome() == pb::OUTCOME_KILLED && exit.follows_signal() && has_command(job, task);
   Task& entry = job.tasks[task];
   if (!was_signaled || ++entry.signal_count < max_signal_count) {
     entry.is_exclusive |= is_last_attempt(entry.signal_count, max_signal_count);
@@ -152,13 +158,14 @@ bool has_partial_inputs(const Job& job, TaskIndex task) {
          (job.reduced_inputs.contains(task) || std::ranges::any_of(job.get_inputs(task), is_partial));
 }
 
-enum class Verdict : uint8_t { kCommit, kDefer, kNotStarted, kDiscard, kNoSpace, kUnreproduced, kFailure };
+enum class Verdict : uint8_t { kCommit, kDefer, kNotStarted, kDiscard, kOutage, kNoSpace, kUnreproduced, kFailure };
 
 Verdict validate_report(const State& state, const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
   const TaskRow& row = job.get_row(task);
   const pb::Outcome outcome = report.exit().outcome();
   if (outcome == pb::OUTCOME_NOT_STARTED) return Verdict::kNotStarted;
   if (row.is_revoked || outcome == pb::OUTCOME_KILLED) return Verdict::kDiscard;
+  if (outcome == pb::OUTCOME_STORAGE_UNAVAILABLE) return Verdict::kOutage;
   const bool is_complete = outcome == pb::OUTCOME_SUCCEEDED &&
                            static_cast<uint32_t>(report.outputs_size()) == job.graph->get_output_count(task);
   // While a silent worker may return with the lost outputs, a rerun uses no retry and causes no rollback.
@@ -219,7 +226,7 @@ void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worke
   worker.guessed_attempt_count += attempt.is_guessed ? 1 : 0;
   worker.exclusive_attempt_count += attempt.is_exclusive ? 1 : 0;
   for (const auto& [name, count] : settings.resources) worker.used_resources[name] += count;
-  job.assigned_cpus += settings.cpus;
+  job.assigned_cpus += std::max(settings.cpus, 1U);
   state.count_activity(job, 1);
 }
 
@@ -235,7 +242,7 @@ void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& wor
   worker.exclusive_attempt_count -= attempt.is_exclusive ? 1 : 0;
   worker.unstarted_assignment_bytes -= attempt.assignment_bytes;
   for (const auto& [name, count] : job.get_demand(task).resources) worker.used_resources[name] -= count;
-  job.assigned_cpus -= job.graph->get_settings(task).cpus;
+  job.assigned_cpus -= std::max(job.graph->get_settings(task).cpus, 1U);
   job.background_processes.erase(task);
   state.count_activity(job, -1);
   if (attempt.deferred_report != nullptr) state.worklists.deferred_attempts.erase(job.get_key(task));
@@ -321,6 +328,8 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   if (attempt == nullptr) return;  // The worker forgets the attempt with the DropJob that crossed this report.
   Job& job = *state.find_live_job(report.id().job());
   const TaskIndex task = report.id().task();
+  if (const std::optional<pb::AttemptFinished> failure = reject_changed_import(job, task, report))
+    return handle_attempt_finished(state, worker, *failure);
   std::vector<uint64_t> sizes;
   for (const pb::ObjectContent& output : report.outputs()) sizes.push_back(output.size_bytes());
   const uint64_t output_bytes = std::reduce(sizes.begin(), sizes.end());
@@ -356,9 +365,11 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   pb::JobTotals& totals = state.change_totals(job);
   totals.set_task_time_us(totals.task_time_us() + run_time_us);
   if (job.get_row(task).has_committed()) totals.set_rerun_time_us(totals.rerun_time_us() + run_time_us);
+  if (verdict != Verdict::kOutage && verdict != Verdict::kNotStarted) job.storage.source_outages.erase(task);
 
   switch (verdict) {
     case Verdict::kCommit:
+      if (!has_command(job, task)) totals.set_bytes_imported(totals.bytes_imported() + output_bytes);
       record_attempt_success(state, job, task, worker);
       state.notify_change({Change::kTaskCommitted, job.get_key(task), worker.index, kNone, 0, run_time_us, delay_us});
       return commit_attempt(state, job, task, worker, report);
@@ -372,6 +383,9 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
       return fail_unreproduced_task(state, job, task, find_contradicted_task(job, task, report));
     case Verdict::kNotStarted:
       return requeue_unstarted_task(state, job, task);
+    case Verdict::kOutage:
+      delay_after_outage(state, job, task, worker, report.exit());
+      return requeue_task(state, job, task, job.get_row(task));
     case Verdict::kFailure:
       return handle_failure(state, job, task, worker, report, reserved_bytes);
     default:
@@ -400,6 +414,7 @@ void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool count
   const TaskIndex task = get_index(attempt_key);
   const Attempt& attempt = worker.attempts.at(attempt_key);
   TaskRow row = job.get_row(task);
+  counts_against_task &= has_command(job, task);
   row.loss_count += counts_against_task && attempt.started_at != 0 && attempt.deferred_report == nullptr ? 1 : 0;
   unregister_attempt(state, job, task, worker);
   add_job_event(state, job, "worker_lost", task,

@@ -15,7 +15,8 @@ void find_components(Job& job) {
     return task;
   };
   for (TaskIndex task = 0; task < parents.size(); ++task) {
-    if (!job.can_rerun(task)) continue;
+    // An import needs nothing for its rerun, and a reference would join the whole job.
+    if (!job.can_rerun(task) || graph.get_settings(task).is_import) continue;
     for (const ObjectIndex output : job.get_outputs(task)) {
       for (const TaskIndex consumer : graph.get_consumers(output)) {
         const TaskIndex left = find_root(task);

@@ -193,7 +193,7 @@ struct Job {
   uint32_t delayed_task_count = 0;
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.
   uint64_t silent_replica_count = 0;  // While it is positive, every rerun of the job is speculative.
-  uint64_t assigned_cpus = 0;
+  uint64_t assigned_cpus = 0;         // An import counts as one, so this is 0 only if the job has no attempt.
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;
   FailureStreak delivery_failures;  // While only a delivery can advance the job.

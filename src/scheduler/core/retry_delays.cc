@@ -3,7 +3,6 @@
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
-namespace {
 
 void delay_task(State& state, Job& job, TaskIndex task, TimeUs delay_us) {
   state.delayed_tasks.emplace(state.now + delay_us, job.get_key(task));
@@ -11,8 +10,6 @@ void delay_task(State& state, Job& job, TaskIndex task, TimeUs delay_us) {
   ++job.delayed_task_count;
   update_readiness(state, job, task);
 }
-
-}  // namespace
 
 void start_retry_delay(State& state, Job& job, TaskIndex task, TaskRow* row) {
   const TimeUs delay_us = job.graph->get_settings(task).get_retry_delay_us(row->failure_count);

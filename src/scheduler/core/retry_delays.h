@@ -5,6 +5,8 @@
 
 namespace handoff {
 
+// Keeps `task` from becoming ready for `delay_us`.
+void delay_task(State& state, Job& job, TaskIndex task, TimeUs delay_us);
 // Starts the delay that follows failure number `row->failure_count`, if `task` has one, and stores its end in `row`.
 void start_retry_delay(State& state, Job& job, TaskIndex task, TaskRow* row);
 // After a restart: continues the journaled delay of `task`. A wrong wall clock can at most start it anew.

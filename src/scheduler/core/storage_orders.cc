@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "base/utf8.h"
 #include "scheduler/core/exports.h"
+#include "scheduler/core/imports.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/store_cleanup.h"
@@ -308,6 +309,7 @@ bool awaits_storage(const Job& job) {
 std::vector<std::string> list_storage_notes(const State& state, const Job& job) {
   if (!job.is_live()) return list_store_delete_notes(state, job.get_id());
   std::vector<std::string> notes;
+  if (std::string note = describe_source_outages(state, job); !note.empty()) notes.push_back(std::move(note));
   std::optional<StorageKind> described_kind;
   for (const auto& [key, queue] : job.storage.queues) {
     const auto& [kind, worker] = key;

@@ -42,6 +42,8 @@ struct JobStorage {
   // The first worker that has found the object's stored copy missing or different.
   absl::btree_map<ObjectIndex, WorkerIndex> loss_reporters;
   std::array<TimeUs, 3> succeeded_at = {};  // The last success of any worker, by StorageKind.
+  // By task, until an attempt of it ends in another way than with OUTCOME_STORAGE_UNAVAILABLE.
+  absl::btree_map<TaskIndex, StorageFailures> source_outages;
   uint64_t bytes_in_store = 0;
 
   const StorageQueue& get_queue(StorageKind kind, WorkerIndex worker) const {
