@@ -89,6 +89,7 @@ describes the present.
 | [result-ownership](result-ownership.md) | Which job owns a result path |
 | [replaced-files](replaced-files.md) | Keeping what a result replaces; the group and ACL of results; partial results |
 | [result-versions](result-versions.md) | A resume that reads no result |
+| [results-at-a-url](results-at-a-url.md) | Epochs, receipts and resumes without a collector |
 | [resume-audit](resume-audit.md) | Ways in which `--resume` kept a wrong result |
 | [resume-equivalence](resume-equivalence.md) | Giving a resume the results and the exit code of a fresh run |
 | [resume-choices](resume-choices.md) | Changes outside the job file, naming a change, and repeated submits |

@@ -174,7 +174,7 @@ class Client:
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
     ) -> int:
-        """Returns the job id. With `results_directory`, a detached process collects the results."""
+        """Returns the job id. A detached process collects to `results_directory`; to a URL, the workers write."""
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env, verify, discard_replaced)
         with _open_job_file(job) as path:
             return int(self._run_command("submit", str(path), *options, *_format_job_options(path, overrides, only)))

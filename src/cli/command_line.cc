@@ -13,11 +13,13 @@
 #include "cli/commands.h"
 #include "cli/notices.h"
 #include "cli/printer.h"
+#include "client/url_store.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
 #include "runtime/worker_main.h"
 #include "server/server.h"
+#include "storage/url.h"
 
 namespace handoff {
 namespace {
@@ -74,6 +76,19 @@ std::string find_directory_problem(const std::string& text) {
       "{0} is a URL, and DIR must be on this machine; copy the files from there afterwards, or write "
       "./{0} for a directory with that name",
       text);
+}
+
+std::string normalize_results_location(const std::string& text) {
+  if (is_url(text)) {
+    const absl::StatusOr<std::string> url = normalize_results_url(text);
+    if (!url.ok()) throw CLI::ValidationError(std::string(get_message(url.status())));
+    return *url;
+  }
+  if (text.starts_with("s3:/") || text.starts_with("file:/"))
+    throw CLI::ValidationError(text +
+                               " lacks a slash after its scheme; in Python, pass a URL as a str and not as a Path");
+  if (const std::string problem = find_directory_problem(text); !problem.empty()) throw CLI::ValidationError(problem);
+  return text;
 }
 
 CLI::Option* add_directory(CLI::App* command, const std::string& name, std::filesystem::path& value,
@@ -268,7 +283,8 @@ class CommandLine {
 
   void add_submit_options(CLI::App* command, const std::string& results_description) {
     add_job_source(command);
-    CLI::Option* results = add_directory(command, "--results", job_.results_directory, results_description);
+    CLI::Option* results = add_text(command, "--results", "DIR|URL", job_.results_directory, results_description)
+                               ->transform(normalize_results_location);
     CLI::Option* resume =
         command->add_flag("--resume", job_.resume, "Run only what missing or outdated results in DIR need")
             ->needs(results);
@@ -300,13 +316,15 @@ class CommandLine {
   void add_job_commands() {
     CLI::App* run = add_command(&app_, "run", "Submit a job, show its progress and collect its results",
                                 [this] { return run_run_command(common_, job_); });
-    add_submit_options(run, "Where to write the results; required if the job has any");
+    add_submit_options(
+        run, "A directory, or an s3:// or file:// URL that the workers write to; required if the job has results");
     add_local_option(run);
     run->footer(std::string("Ctrl-C detaches from the job, or cancels it with --local.\n") + kJobExitCodes);
 
     add_submit_options(add_command(&app_, "submit", "Submit a job, upload its files and print its id",
                                    [this] { return run_submit_command(common_, job_); }),
-                       "Leave a collector running that writes the results to DIR");
+                       "Leave a collector running that writes the results to DIR, or let the workers write them to an "
+                       "s3:// or file:// URL");
     add_job_source(add_command(&app_, "validate", "Check a job and print its arrays and an example sandbox",
                                [this] { return run_validate_command(common_, job_); }));
 
@@ -527,6 +545,8 @@ class CommandLine {
              "The data port as peers and clients reach it (default: as the scheduler does)");
     add_duration(command, "--idle-timeout", worker_.idle_timeout_us, "Drain and exit after this long without a task");
     add_duration(command, "--time-limit", worker_.time_limit_us, "Drain in time to exit this long after the start");
+    command->add_flag("--follow-time-limit", worker_.follows_time_limit,
+                      "Read the remaining time from each line of stdin, as the Slurm script writes it");
     add_duration(command, "--drain-timeout", worker_.drain_timeout_us,
                  "The longest that a drain, as on SIGTERM, takes");
     command->add_flag("--ephemeral", worker_.is_ephemeral, "You delete DIR at the exit, so no job waits for a restart");

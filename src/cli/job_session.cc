@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "cli/printer.h"
 #include "client/collector.h"
+#include "client/exported_results.h"
 #include "client/store_removal.h"
 
 namespace handoff {
@@ -96,6 +97,11 @@ absl::Status JobSession::set_binding(JobBinding binding) {
   return absl::OkStatus();
 }
 
+void JobSession::set_results_url(std::string url, std::map<ObjectIndex, std::string> upload_paths) {
+  results_url_ = std::move(url);
+  upload_sources_.paths = std::move(upload_paths);
+}
+
 absl::Status JobSession::run_uploads(SchedulerClient& client, JobId id, const std::stop_token& stop) {
   while (!take_upload_lock()) {
     if (!sleep_unless_stopped(stop, kLongPollMs * kMillisecond)) return absl::OkStatus();
@@ -147,7 +153,19 @@ void JobSession::set_detach_message(JobId id) {
   is_following_ = true;
 }
 
+absl::StatusOr<pb::JobStatus> JobSession::wait_for_exports(JobId id) {
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client_.wait_for_job(id));
+  const absl::StatusOr<std::unique_ptr<UrlStore>> store = UrlStore::open(results_url_);
+  const absl::Status record_status = store.ok() ? record_exported_job(**store, status) : store.status();
+  if (absl::IsFailedPrecondition(record_status)) return record_status;
+  HANDOFF_RETURN_IF_ERROR(
+      add_context(record_status, fmt::format("job {} is {}, but its results cannot be checked", id, status.state())));
+  if (const std::string notice = describe_replaced_files(**store); !notice.empty()) display_.show_notice(notice);
+  return status;
+}
+
 absl::StatusOr<pb::JobStatus> JobSession::wait_for_end(JobId id) {
+  if (!results_url_.empty()) return wait_for_exports(id);
   if (!binding_) return client_.wait_for_job(id);
   absl::StatusOr<pb::JobStatus> status = collect_results(client_, *binding_);
   // After an error during the upload, or on a temporary cluster, the job does not continue.

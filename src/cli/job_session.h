@@ -37,6 +37,8 @@ class JobSession {
 
   // Collects the job's results to the directory of `binding`, and uploads from there what the job still needs.
   absl::Status set_binding(JobBinding binding);
+  // For a job whose workers write the results to `url`. `upload_paths` are its [files].
+  void set_results_url(std::string url, std::map<ObjectIndex, std::string> upload_paths);
   // Collects during the upload, because the results of the first files may fill the space that the last ones need.
   CommandResult follow_job(JobId id);
 
@@ -48,6 +50,7 @@ class JobSession {
   void finish_submit();
   void set_detach_message(JobId id);
   absl::StatusOr<pb::JobStatus> wait_for_end(JobId id);
+  absl::StatusOr<pb::JobStatus> wait_for_exports(JobId id);
   absl::Status report_failures(JobId id);
   // Stops the temporary cluster, and deletes what its job has left in the store. Idempotent.
   void stop_cluster();
@@ -61,6 +64,7 @@ class JobSession {
   ProgressDisplay display_;
   SchedulerClient client_;
   std::optional<JobBinding> binding_;
+  std::string results_url_;  // Empty unless the workers write the results.
   UploadSources upload_sources_;
   FileDescriptor upload_lock_;  // In the job's claim, so that one of the job's clients uploads at a time.
   std::atomic<JobId> uploading_job_ = 0;

@@ -301,7 +301,8 @@ absl::Status check_finished_job(SchedulerClient& client, const JobBinding& bindi
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory, binding.manifest.get()));
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, fetch_deliveries(client, binding.job.job));
   restore_kept_ranges(binding.job, reply.kept_result_hashes(), binding.manifest.get());
-  HANDOFF_RETURN_IF_ERROR(check_results_complete(directory, binding.manifest.get(), binding.job, status));
+  DirectoryStore store(directory);
+  HANDOFF_RETURN_IF_ERROR(check_results_complete(store, binding.manifest.get(), binding.job, status));
   return check_result_versions(directory, *binding.manifest, binding.job, reply.result_hashes());
 }
 

@@ -27,16 +27,19 @@ absl::StatusOr<HeldJob> fetch_job_records(SchedulerClient& client, const pb::Job
 }
 
 absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, const JobGraph& graph,
-                                                     const std::filesystem::path& directory, const Manifest& manifest) {
+                                                     const ResultStore& store, const Manifest& manifest) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, make_job_lister(client)());
   for (const pb::JobStatus& status : jobs | std::views::reverse) {
-    if (!is_job_held(status) || manifest.directory_id == 0 || status.results_directory().id() != manifest.directory_id)
-      continue;
+    const bool has_same_directory =
+        manifest.directory_id != 0 && status.results_directory().id() == manifest.directory_id;
+    const bool has_same_location =
+        store.get_directory().empty() ? status.results_url() == store.get_location() : has_same_directory;
+    if (!is_job_held(status) || !has_same_location) continue;
     if (status.name() != graph.get_name()) {
       HANDOFF_ASSIGN_OR_RETURN(const bool is_related, shares_result(client, status.id(), graph));
       if (!is_related) continue;
     }
-    HANDOFF_RETURN_IF_ERROR(check_original_directory(status, directory, manifest));
+    HANDOFF_RETURN_IF_ERROR(check_original_directory(status, store.get_directory(), manifest));
     return fetch_job_records(client, status);
   }
   return std::nullopt;

@@ -18,7 +18,6 @@
 namespace handoff {
 namespace {
 
-constexpr std::string_view kHeader = "handoff-results\t1\n";
 // The last field of every line, by which a truncated line is recognized.
 constexpr char kEndField[] = "end";
 
@@ -280,13 +279,18 @@ absl::Status update_manifest(const fs::path& results_directory, Manifest* manife
   }
   std::string text(size_bytes - manifest->parsed_bytes, '\0');
   HANDOFF_RETURN_IF_ERROR(add_context(read_all_at(file->get(), text, manifest->parsed_bytes).status(), path.string()));
-  if (manifest->parsed_bytes == 0 && !text.starts_with(kHeader))
+  if (manifest->parsed_bytes == 0 && !text.starts_with(kManifestHeader))
     return describe_unknown_version(path, "a results manifest", text);
   // A line without its newline may still be being written.
   text.resize(text.rfind('\n') + 1);
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) parse_line(line, manifest);
-  manifest->parsed_bytes += text.size();
+  parse_manifest_lines(text, manifest);
   return absl::OkStatus();
+}
+
+void parse_manifest_lines(std::string_view lines, Manifest* manifest) {
+  for (const absl::string_view line : absl::StrSplit(absl::string_view(lines.data(), lines.size()), '\n'))
+    parse_line(line, manifest);
+  manifest->parsed_bytes += lines.size();
 }
 
 std::string format_result_line(std::string_view path, const ResultRecord& record) {
@@ -378,7 +382,7 @@ absl::Status append_to_manifest(const fs::path& results_directory, std::string_v
   const fs::path path = get_manifest_path(results_directory);
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_APPEND);
   if (absl::IsNotFound(file.status()))
-    return replace_file_durably(path, fmt::format("{}{}", kHeader, lines), kUserFileMode);
+    return replace_file_durably(path, fmt::format("{}{}", kManifestHeader, lines), kUserFileMode);
   HANDOFF_RETURN_IF_ERROR(file.status());
   // The leading newline ends a line that a crash has truncated.
   absl::Status status = write_all(file->get(), fmt::format("\n{}", lines));

@@ -27,6 +27,8 @@ inline constexpr std::string_view kMetadataDirectoryName = ".handoff";
 inline constexpr std::string_view kReplacedDirectoryName = "replaced";
 inline constexpr std::string_view kDefinitionsName = "definitions";
 
+inline constexpr std::string_view kManifestHeader = "handoff-results\t1\n";
+
 // Returns the 64 bits by which a results directory knows the job with this submit token. Never 0.
 uint64_t shorten_token(std::string_view token);
 
@@ -142,6 +144,8 @@ absl::Status describe_unknown_version(const std::filesystem::path& path, std::st
 absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory);
 // Applies the lines that follow manifest->parsed_bytes.
 absl::Status update_manifest(const std::filesystem::path& results_directory, Manifest* manifest);
+// Applies `lines`, which are the complete ones that follow manifest->parsed_bytes.
+void parse_manifest_lines(std::string_view lines, Manifest* manifest);
 
 std::string format_result_line(std::string_view path, const ResultRecord& record);
 // `hashes` are from hash_version. Returns nothing without one.

@@ -31,12 +31,12 @@ absl::StatusOr<std::vector<std::string>> list_changed_results(ResultStore& store
   return changed_paths;
 }
 
-absl::Status check_assumed_environment(const Manifest& manifest, JobKey job) {
-  const auto entry = manifest.assumed_environments.find(job.token);
+absl::Status check_assumed_environment(const Manifest& manifest, uint64_t token, JobId job) {
+  const auto entry = manifest.assumed_environments.find(token);
   if (entry == manifest.assumed_environments.end()) return absl::OkStatus();
   const AssumedEnvironment& assumed = entry->second;
   std::set<std::string> names =
-      manifest.get_environment(assumed.token).digests.list_changes(manifest.get_environment(job.token).digests);
+      manifest.get_environment(assumed.token).digests.list_changes(manifest.get_environment(token).digests);
   std::erase_if(names, [&](const std::string& name) {
     return find_variable_choice(assumed.choices, name) == VariableChoice::kIgnore;
   });
@@ -44,13 +44,12 @@ absl::Status check_assumed_environment(const Manifest& manifest, JobKey job) {
   return absl::FailedPreconditionError(fmt::format(
       "job {} finished, but its workers connected after --resume had kept results that were made with "
       "other values of {}; `run --resume` recomputes them with --rerun-env, and keeps them with --ignore-env",
-      job.job, fmt::join(names, ", ")));
+      job, fmt::join(names, ", ")));
 }
 
 }  // namespace
 
-absl::Status check_results_complete(const std::filesystem::path& directory, Manifest* manifest, JobKey job,
-                                    const pb::JobStatus& status) {
+absl::Status check_results_complete(ResultStore& store, Manifest* manifest, JobKey job, const pb::JobStatus& status) {
   std::vector<std::string> results;
   for (const auto& [path, record] : manifest->results) {
     if (manifest->is_kept(job.token, record) || record.job.matches(job)) results.push_back(path);
@@ -62,19 +61,18 @@ absl::Status check_results_complete(const std::filesystem::path& directory, Mani
     const pb::ResultsDirectory& other = status.results_directory();
     const bool is_elsewhere = other.id() != 0 && other.id() != manifest->directory_id;
     return absl::FailedPreconditionError(
-        fmt::format("job {} finished, but {} has only {} of its {} results; the others {}", job.job, directory.string(),
-                    results.size(), expected_count,
+        fmt::format("job {} finished, but {} has only {} of its {} results; the others {}", status.id(),
+                    store.get_location(), results.size(), expected_count,
                     is_elsewhere ? "were delivered to " + other.path()
                                  : "are in another directory, or a later job has replaced them"));
   }
-  HANDOFF_RETURN_IF_ERROR(check_assumed_environment(*manifest, job));
-  DirectoryStore store(directory);
+  HANDOFF_RETURN_IF_ERROR(check_assumed_environment(*manifest, job.token, status.id()));
   HANDOFF_ASSIGN_OR_RETURN(results, list_changed_results(store, manifest, std::move(results)));
   if (results.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("job {} finished, but {} of its results, such as {}, were deleted or modified after their delivery; "
                   "`run --resume` recomputes them",
-                  job.job, results.size(), store.locate_result(std::ranges::min(results))));
+                  status.id(), results.size(), store.locate_result(std::ranges::min(results))));
 }
 
 void restore_kept_ranges(JobKey job, absl::Span<const uint64_t> kept_result_hashes, Manifest* manifest) {

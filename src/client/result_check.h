@@ -1,4 +1,4 @@
-// Checks that a directory has every result of a finished job.
+// Checks that a results directory or URL has every result of a finished job.
 #pragma once
 
 #include <absl/types/span.h>
@@ -6,15 +6,14 @@
 #include <filesystem>
 #include <string>
 
-#include "client/manifest.h"
+#include "client/result_store.h"
 #include "protocol/client.pb.h"
 
 namespace handoff {
 
-// Returns an error unless every result that the job of `status` has delivered or kept is in `directory` and matches
+// Returns an error unless every result that the job of `status` has delivered or kept is in `store` and matches
 // `manifest`. `job` is that job's key. Records the versions of the results that it had to read.
-absl::Status check_results_complete(const std::filesystem::path& directory, Manifest* manifest, JobKey job,
-                                    const pb::JobStatus& status);
+absl::Status check_results_complete(ResultStore& store, Manifest* manifest, JobKey job, const pb::JobStatus& status);
 
 // Returns an error unless `manifest` has a result of `job` for each of `result_hashes`, which are from the scheduler.
 // Either of the two may have been restored from a backup.

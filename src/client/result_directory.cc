@@ -46,6 +46,7 @@ fs::path ResultDirectory::get_staging_path(const fs::path& directory, uint64_t t
 }
 
 absl::Status ResultDirectory::prepare(const fs::path& directory) {
+  HANDOFF_RETURN_IF_ERROR(check_no_exports(directory));
   // The entries of new directories must be durable before any result in them is confirmed.
   std::vector<fs::path> changed_directories;
   std::error_code error;
@@ -271,6 +272,14 @@ absl::Status ResultDirectory::renew_records(const absl::flat_hash_set<uint64_t>&
     }
     return lines;
   });
+}
+
+absl::Status check_no_exports(const fs::path& directory) {
+  if (!has_entry(directory / kMetadataDirectoryName / "manifest-1")) return absl::OkStatus();
+  std::error_code error;
+  return absl::FailedPreconditionError(fmt::format(
+      "workers have written the results in {}, so a collector cannot continue there; pass --results file://{}",
+      directory.string(), fs::absolute(directory, error).lexically_normal().string()));
 }
 
 absl::Status describe_lost_claim(const fs::path& directory, JobId job) {

@@ -101,6 +101,9 @@ class ResultDirectory {
   bool has_kept_results_ = false;
 };
 
+// Fails if `directory` has been the location of a file:// URL, whose receipts and epochs a collector does not know.
+absl::Status check_no_exports(const std::filesystem::path& directory);
+
 absl::Status describe_lost_claim(const std::filesystem::path& directory, JobId job);
 
 }  // namespace handoff

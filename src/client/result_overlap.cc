@@ -33,6 +33,8 @@ std::vector<std::string> locate_source(const fs::path& path) {
   return {target, fs::canonical(fs::absolute(path, error).parent_path(), error) / path.filename()};
 }
 
+}  // namespace
+
 absl::Status describe_overwritten_source(std::string_view result_path, std::string_view source) {
   return absl::AlreadyExistsError(
       fmt::format("the result {} would overwrite {}, which the job reads; move that, rename the output, or choose "
@@ -40,28 +42,25 @@ absl::Status describe_overwritten_source(std::string_view result_path, std::stri
                   result_path, source));
 }
 
-// `result_paths` exist.
-absl::Status check_sources(const fs::path& directory, const std::vector<std::string>& result_paths,
-                           const std::vector<std::string>& source_paths) {
-  if (result_paths.empty() || source_paths.empty()) return absl::OkStatus();
+void JobSources::add_paths(std::string_view list) {
+  while (!list.empty()) {
+    // Release 0.5.0 has a checksum after each path.
+    if (const std::string_view element = take_element(&list); element.starts_with('/')) paths.emplace_back(element);
+  }
+}
+
+absl::Status check_source_overlap(const fs::path& directory, const std::vector<std::string>& result_paths,
+                                  const JobSources& sources) {
+  if (result_paths.empty() || sources.paths.empty() || !has_entry(directory)) return absl::OkStatus();
   HANDOFF_ASSIGN_OR_RETURN(const ResultLocations locations, locate_results(directory, result_paths));
   const PathIndex result_index(locations.result_paths);
-  for (const std::string& source : source_paths) {
+  for (const std::string& source : sources.paths) {
     const std::vector<std::string> source_locations = locate_source(source);
     if (!result_index.find_overlapping_path(source_locations)) continue;
     return describe_overwritten_source(
         PathIndex(source_locations).find_overlapping_path(locations.result_paths).value_or(""), source);
   }
   return absl::OkStatus();
-}
-
-}  // namespace
-
-void JobSources::add_paths(std::string_view list) {
-  while (!list.empty()) {
-    // Release 0.5.0 has a checksum after each path.
-    if (const std::string_view element = take_element(&list); element.starts_with('/')) paths.emplace_back(element);
-  }
 }
 
 absl::Status check_result_overlap(const fs::path& directory, const Manifest& manifest, const std::string& path) {
@@ -116,7 +115,7 @@ absl::Status check_result_paths(const fs::path& directory, const Manifest& manif
     if (!manifest.results.contains(path)) unrecorded_paths.push_back(path);
   }
   HANDOFF_RETURN_IF_ERROR(check_recorded_letter_case(directory, manifest, unrecorded_paths));
-  HANDOFF_RETURN_IF_ERROR(check_sources(directory, existing_paths, sources.paths));
+  HANDOFF_RETURN_IF_ERROR(check_source_overlap(directory, existing_paths, sources));
   for (const std::string& path : result_paths) HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory, manifest, path));
   return absl::OkStatus();
 }

@@ -28,9 +28,15 @@ absl::Status check_result_overlap(const std::filesystem::path& directory, const 
 absl::Status check_nested_metadata(const std::filesystem::path& directory, const Manifest& manifest,
                                    const std::string& path, std::string_view prefix);
 
+// Returns kAlreadyExists if one of `result_paths` is, contains or lies in one of `sources`.
+absl::Status check_source_overlap(const std::filesystem::path& directory, const std::vector<std::string>& result_paths,
+                                  const JobSources& sources);
+
 // Like check_result_overlap for each of `result_paths`. Also refuses one that exists and is, contains or lies in one of
 // `sources`, or that contains the results directory of an unfinished job.
 absl::Status check_result_paths(const std::filesystem::path& directory, const Manifest& manifest,
                                 const std::vector<std::string>& result_paths, const JobSources& sources);
+
+absl::Status describe_overwritten_source(std::string_view result_path, std::string_view source);
 
 }  // namespace handoff

@@ -16,6 +16,7 @@ constexpr size_t kStatThreadCount = 8;
 }  // namespace
 
 absl::Status DirectoryStore::update_manifest(Manifest* manifest) {
+  HANDOFF_RETURN_IF_ERROR(check_no_exports(directory_));
   return handoff::update_manifest(directory_, manifest);
 }
 

@@ -21,6 +21,8 @@ class ResultStore {
 
   // Empty unless a collector on this machine writes the results.
   virtual std::filesystem::path get_directory() const = 0;
+  // The directory or the URL.
+  virtual std::string get_location() const = 0;
   // Returns the path or the URL of `path`, for messages.
   virtual std::string locate_result(std::string_view path) const = 0;
 
@@ -49,6 +51,7 @@ class DirectoryStore final : public ResultStore {
   explicit DirectoryStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   std::filesystem::path get_directory() const override { return directory_; }
+  std::string get_location() const override { return directory_; }
   std::string locate_result(std::string_view path) const override { return directory_ / path; }
   absl::Status update_manifest(Manifest* manifest) override;
   absl::Status append_lines(Manifest* manifest, absl::FunctionRef<std::string()> format_lines) override;

@@ -136,6 +136,15 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& gra
   return JobGraph::create(std::move(data));
 }
 
+absl::StatusOr<std::shared_ptr<const JobGraph>> add_results_url(const JobGraph& graph, std::string url, uint64_t epoch,
+                                                                bool discards_replaced) {
+  GraphData data = graph.get_data();
+  data.results_url = std::move(url);
+  data.results_epoch = {epoch};
+  if (discards_replaced) data.discards_replaced = {1};
+  return JobGraph::create(std::move(data));
+}
+
 absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
                                                                 const std::vector<bool>& is_result) {
   GraphData data = graph.get_data();

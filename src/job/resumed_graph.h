@@ -44,6 +44,10 @@ struct HeldJobTakeover {
 
 absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& graph, HeldJobTakeover takeover);
 
+// Returns `graph` with workers that write its results to `url`, where its kept results already are.
+absl::StatusOr<std::shared_ptr<const JobGraph>> add_results_url(const JobGraph& graph, std::string url, uint64_t epoch,
+                                                                bool discards_replaced);
+
 // Returns `graph` with exactly the objects in `is_result` as its results.
 absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
                                                                 const std::vector<bool>& is_result);

@@ -19,6 +19,8 @@ using OptionalVersion = std::optional<ResultVersion>;
 
 // The pages of one listing are requested one after another, so a group with more results is split.
 constexpr size_t kMaxListedResultCount = 2000;
+// But not below this share of all results, because each listing costs MinIO a read of its prefix's whole directory.
+constexpr size_t kMinGroupCount = 8;
 
 // The results whose paths start with `prefix`.
 struct ResultGroup {
@@ -37,7 +39,8 @@ void split_results(std::span<const ResultPath> results, std::span<const size_t> 
   const std::string_view first_path = results[indexes.front()].path;
   size_t length = std::ranges::mismatch(first_path, results[indexes.back()].path).in1 - first_path.begin();
   while (length > 0 && is_continuation_byte(first_path, length)) --length;
-  if (length == first_path.size() || (length > 0 && indexes.size() <= kMaxListedResultCount))
+  if (length == first_path.size() ||
+      (length > 0 && indexes.size() <= std::max(kMaxListedResultCount, results.size() / kMinGroupCount)))
     return groups->push_back({first_path.substr(0, length), indexes});
   while (!indexes.empty()) {
     const std::string_view path = results[indexes.front()].path;

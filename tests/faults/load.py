@@ -27,6 +27,7 @@ HOLD_SECONDS = 86_400
 # The share of workloads whose tasks declare their sizes. The scheduler has to learn those of the others.
 DISK_HINT_RATE = 0.6
 INVALIDATION_KINDS = ("delete", "corrupt", "edit_command", "edit_file")
+BACKUP_PREFIX = re.compile(r"^\.handoff/replaced/[0-9a-f]{16}(\.\d+)?/")
 METADATA_PATH = re.compile(r"\.handoff/(definitions|lock|manifest|collect-\d+\.log)")
 
 Argument = str | int | Path
@@ -44,10 +45,10 @@ def read_results(workload: Workload, results_directory: Path) -> list[Record]:
 
 
 def list_stray_files(workload: Workload, results_directory: Path) -> list[str]:
-    """Returns the relative paths of the files that are neither a part of a result nor metadata."""
+    """Returns the relative paths of the files that are neither a part of a result, its backup, nor metadata."""
     expected = {file for name in list_result_paths(workload, results_directory) for file in list_object_files(name)}
     files = (str(path.relative_to(results_directory)) for path in results_directory.rglob("*") if not path.is_dir())
-    return [file for file in files if file not in expected and not METADATA_PATH.fullmatch(file)]
+    return [file for file in files if BACKUP_PREFIX.sub("", file) not in expected and not METADATA_PATH.fullmatch(file)]
 
 
 def record_client_event(history_directory: Path, kind: str, workload: Workload, /, **fields: Any) -> None:

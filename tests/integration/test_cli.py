@@ -40,7 +40,7 @@ def test_command_has_help_and_documented_options(command):
         (["worker", "--directory=d", "--disk-limit=lots"], "lots"),
         (["collect", "1", "--results", ""], "--results: the path is empty"),
         (["submit", "job.toml", "--results", ""], "--results: the path is empty"),
-        (["run", "job.toml", "--results", "s3://bucket/run"], "s3://bucket/run is a URL"),
+        (["run", "job.toml", "--results", "gs://bucket/run"], "gs://bucket/run"),
         (["collect", "1", "--results", "gs://bucket"], "is a URL"),
         (["submit", "job.toml", "--priority=2000000"], "--priority"),
         (["events", "1", "--kind=failed"], "task_failed"),

@@ -128,14 +128,20 @@ def test_invalid_job_raises_with_the_cause(tmp_path: Path) -> None:
         job.add_file("ref", "b.fa")
 
 
-@pytest.mark.parametrize("url", ["s3://bucket/run", Path("s3://bucket/run")])
-def test_refuses_url_as_results_directory(url: str | Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_takes_results_url_only_as_text(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     job = Job("job")
-    job.add_task("t", "true")
-    with pytest.raises(InvalidJobError, match="is a URL"):
-        Client(program=BINARY).run_job(job, url, local_worker_count=1)
+    job.add_task("t", "echo new > out/x", outputs=["x"], results=["x"])
+    client, url = Client(program=BINARY), f"file://{tmp_path}/out"
+    with pytest.raises(InvalidJobError, match="pass a URL as a str"):
+        client.run_job(job, Path(url), local_worker_count=1)
     assert not list(tmp_path.iterdir())
+    client.run_job(job, url, local_worker_count=1)
+    assert client.plan_resume(job, url, verify=True, local_worker_count=1) == {}
+    (tmp_path / "out/t/x").write_text("edited\n")
+    client.run_job(job, url, resume=True, discard_replaced=True, local_worker_count=1)
+    assert (tmp_path / "out/t/x").read_text() == "new\n"
+    assert not list(tmp_path.glob("out/.handoff/replaced/*"))
 
 
 def test_passes_text_exactly(client: Client, results: Path, tmp_path: Path) -> None:

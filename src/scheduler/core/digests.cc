@@ -164,6 +164,8 @@ void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optiona
                          "--resume again to recompute those results";
   fail_task(state, job, task, job.journaled.tasks[task],
             difference + ", or set rerun=equivalent if the difference does not matter");
+  // The command has succeeded, so a result without these outputs would lack data that the next resume provides.
+  fail_pending_descendants(state, job, task);
 }
 
 void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply) {

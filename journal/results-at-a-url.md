@@ -1,0 +1,22 @@
+# Resuming from a URL
+
+**Problem.** With `--results URL` the workers write the results, and no client is present to keep the manifest. S3 has no append
+and no lock. The rules that decide whether a result is current took many fixes, and must not exist twice.
+
+**Design.** The plan of a resume sees a `ResultStore`: the manifest's lines, the version of each result, and a comparison of
+contents. A directory and a URL implement it. For a URL, the next client turns the workers' receipts into the lines that a collector
+would have written, with the same `DigestTracker`.
+
+| Question | Options | Choice |
+|---|---|---|
+| When is the manifest of an epoch written? It must exist before the receipts are listed, to stop earlier exports, and it must contain them | Plan first, create the epoch, list again and repeat after a difference; or two epochs per update | Two. The first is empty and fences. The second has the lines, and fails if another client has fenced meanwhile, so it also excludes concurrent submits |
+| What does an epoch contain? | The whole manifest, or only its new lines | The new lines. An unchanged resume would otherwise upload 17 MB per 100,000 results. The cost is one request per epoch, and that none may be deleted |
+| Who replays the receipts? | Only the next submit, or also `run` at its end | Both. With `--local`, only that `run` learns which tasks failed to reproduce their outputs |
+| Do jobs share a URL, as they can share a directory? | An epoch per set of paths, or one live job | One. Another prefix costs nothing |
+| How is a live job of another cluster noticed? | A heartbeat object, a flag for the takeover, or not at all | Not at all. A scheduler that ended with its allocation looks the same, and is the common case. The later submit wins, and the earlier job fails without writing |
+
+A check's receipt counts only if no later receipt shows another digest for one of its ancestors. Replaying checks in order with the
+results would have marked their ancestors as having to reproduce their outputs, which only results demand.
+
+A results directory becomes a URL by copying it, or with `file://`: the first epoch includes its manifest. The reverse is refused,
+because a collector would neither see the receipts nor stop the exports.

@@ -1,0 +1,31 @@
+// Plans a resume with what the scheduler knows: its jobs, and the environment of its workers.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cli/commands.h"
+#include "client/resume.h"
+#include "client/scheduler_client.h"
+
+namespace handoff {
+
+// These two return kUnavailable for any failure. A temporary cluster has no jobs.
+absl::StatusOr<std::unique_ptr<SchedulerClient>> connect_to_scheduler(
+    const CommonArguments& common, TimeUs retry_duration_us = kFirstConnectDurationUs);
+absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& common, const JobArguments& arguments);
+
+// Returns the environment of the workers that would run the job, which is unknown if none is connected.
+absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& common, const JobArguments& arguments);
+
+// Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler. A dry run
+// needs neither the scheduler nor a choice for each changed variable.
+absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobArguments& arguments,
+                                      const CompiledJob& job, ResultStore& store, Manifest* manifest);
+
+// Plans a job with --only and without --resume, whose results are absent. It uses the current results upstream. One
+// that a change outside the job may have outdated is recomputed without a choice, because it is not replaced.
+absl::StatusOr<ResumedJob> plan_selection(const CommonArguments& common, const JobArguments& arguments,
+                                          const CompiledJob& job, ResultStore& store, Manifest* manifest);
+
+}  // namespace handoff
