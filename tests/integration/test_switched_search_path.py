@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 from harness import make_wait_command, read_tree, wait_until
@@ -58,6 +59,21 @@ def test_immediate_resume_notices_a_switched_link(start_cluster, tmp_path, resul
         switch_link(version)
         cluster.run("run", job, "--results", results, "--resume", "--rerun-env", "PATH")
         assert read_tree(results) == {"call/x": f"{version}\n"}
+
+
+def test_resume_is_refused_while_a_worker_is_silent(stopped_cluster, results):
+    """Its last report may be older than the switch of a link."""
+    cluster = stopped_cluster
+    cluster.start_scheduler("--lease=60s")
+    worker = cluster.start_worker()
+    arguments = ["run", cluster.write_job(make_tasks({"call": "touch out/x"})), "--results", results, "--resume"]
+    cluster.run(*arguments)
+    worker.process.send_signal(signal.SIGSTOP)
+    resume = cluster.run(*arguments, exit_code=None)
+    worker.process.send_signal(signal.SIGCONT)
+    assert resume.returncode != 0 and "has not reported its environment" in resume.stderr
+    assert len(cluster.get_json("jobs")) == 1
+    assert " 0 remain" in cluster.run(*arguments).stderr
 
 
 def test_missing_directory_outdates_no_result(start_cluster, tmp_path, results):

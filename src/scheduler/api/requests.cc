@@ -69,9 +69,16 @@ void RequestHandler::answer_pending_submits() {
 void RequestHandler::answer_environment_requests() {
   absl::erase_if(environment_requests_, [&](const auto& entry) {
     const auto& [connection, pending] = entry;
-    if (view_.get_time() < pending.deadline && !core_.is_environment_check_complete(pending.check_index)) return false;
+    const bool is_complete = core_.is_environment_check_complete(pending.check_index);
+    if (!is_complete && view_.get_time() < pending.deadline) return false;
     pb::ClientReply reply;
-    answer_query(core_, pending.request, &reply);
+    if (is_complete) {
+      answer_query(core_, pending.request, &reply);
+    } else {
+      reply.set_error(
+          "a worker has not reported its environment in time, so the results cannot be compared with it. The worker is "
+          "paused or unreachable, or a directory of its PATH hangs; repeat the command once it answers or is lost");
+    }
     core_.send_reply(connection, reply);
     return true;
   });
