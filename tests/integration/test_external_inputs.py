@@ -65,7 +65,7 @@ def test_links_are_in_the_sandbox_and_not_in_the_input_list(cluster, results, da
         ("true", "rm DATA/ref; false", "after"),
     ],
 )
-def test_attempt_fails_if_a_version_differs(cluster, results, data, first_command, command, phase):
+def test_attempt_fails_without_a_retry_if_a_version_differs(cluster, results, data, first_command, command, phase):
     external = {name: str(data / name) for name in ("ref", "index", "sites")}
     first = {"name": "first", "command": first_command.replace("DATA", str(data)) + "; touch out/x", "outputs": ["x"]}
     task = {
@@ -73,7 +73,6 @@ def test_attempt_fails_if_a_version_differs(cluster, results, data, first_comman
         "command": f"touch {data}/started out/x; {command.replace('DATA', str(data))}",
         "inputs": ["first/x", "external/ref", "external/index"],
         "optional_inputs": ["external/sites"],
-        "retries": 0,
         "outputs": ["x"],
         "results": ["x"],
     }
@@ -82,6 +81,7 @@ def test_attempt_fails_if_a_version_differs(cluster, results, data, first_comman
     )
     assert "has changed since the submit" in run.stderr and f"{phase} the command" in run.stderr
     assert (data / "started").exists() == (phase == "after")
+    assert cluster.get_json("logs", 1, "call")["last_report"]["attempt"] == 1
     assert read_tree(results) == {}
 
 
