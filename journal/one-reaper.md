@@ -53,7 +53,9 @@ cannot run the command on another machine, where the worker could not pause or k
 that ends with `&&` or `;`, and thus starts no container, gets the absolute path. A `sh -c` that tries both would need a shell in the image and would stand between the wrapper and the signals.
 
 **`handoff put`** first announces its source, and the worker records the sizes and times below it. A stamp from the task's own view would differ from
-the worker's under an overlay. A descriptor of the source would follow renames, but would keep a deleted file on the disk. So a source that is written to and then deleted or renamed passes.
+the worker's under an overlay. The first version had only that stamp, and so saved a truncated file after
+`tool | tee >(gzip > f); handoff put x f; rm f`: the writer finished into the deleted file. A descriptor of the source would show that, but would keep the
+file on the disk, which defeats the `rm`. An inotify watch does neither. Without a free watch, a deleted source fails the attempt.
 
 ## Results
 

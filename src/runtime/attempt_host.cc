@@ -83,6 +83,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
   runner_.age_oom_kills();
+  asio::post(loop_.cleanup_pool, [this] { write_watcher_.remove_unused_watches(); });
   asio::post(loop_.cleanup_pool, [this] { store_.get_verifier().expire_verifications(get_time_us()); });
   asio::post(loop_.cleanup_pool, [this] { undeletable_directories_.retry_removal(); });
   uint64_t free_bytes = std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2);
@@ -285,7 +286,7 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
     return respond(absl::AlreadyExistsError("this attempt has already put the output, and the first bytes stay"));
   }
   if (!request.announced_source().empty())
-    return record_put_source(attempt.sandbox, index, request.announced_source(), std::move(respond));
+    return record_put_source(attempt, index, request.announced_source(), std::move(respond));
   attempt.put_responders.emplace(index, std::move(respond));
   if (!request.source_error().empty()) {
     const std::lock_guard lock(attempt.sandbox->puts_mutex);
@@ -308,16 +309,26 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
   });
 }
 
-void AttemptHost::record_put_source(const std::shared_ptr<Sandbox>& sandbox, uint32_t output_index,
-                                    const std::string& path, PutServer::Responder respond) {
-  asio::post(loop_.file_pool, [this, sandbox, output_index, path, respond = std::move(respond)]() mutable {
-    PutSource source(path == "-" ? "" : path);
-    {
-      const std::lock_guard lock(sandbox->puts_mutex);
-      sandbox->put_sources.insert_or_assign(output_index, std::move(source));
-    }
-    asio::post(loop_.io_context, [respond = std::move(respond)] { respond(absl::OkStatus()); });
-  });
+void AttemptHost::record_put_source(Attempt& attempt, uint32_t output_index, const std::string& path,
+                                    PutServer::Responder respond) {
+  ++attempt.storing_put_count;  // Keeps the overlay.
+  asio::post(loop_.file_pool,
+             [this, sandbox = attempt.sandbox, output_index, path, respond = std::move(respond)]() mutable {
+               const ShortageScope shortage;
+               std::string own_path = path == "-" ? "" : path;
+               if (sandbox->staged.overlay && path != "-")
+                 own_path = sandbox->staged.overlay->resolve_path(path).value_or(path);
+               PutSource source(write_watcher_, std::move(own_path), path);
+               {
+                 const std::lock_guard lock(sandbox->puts_mutex);
+                 sandbox->put_sources.insert_or_assign(output_index, std::move(source));
+               }
+               asio::post(loop_.io_context, [this, id = sandbox->id, respond = std::move(respond)] {
+                 respond(absl::OkStatus());
+                 --attempts_.at(id).storing_put_count;
+                 report_exit_if_due(attempts_.at(id));
+               });
+             });
 }
 
 void AttemptHost::finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content) {

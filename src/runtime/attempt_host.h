@@ -65,7 +65,7 @@ class AttemptHost {
   void fail_outputs(const Sandbox& sandbox, const absl::Status& status);
   void report_exit_if_due(Attempt& attempt);
   void handle_put(const pb::PutRequest& request, PutServer::Responder respond);
-  void record_put_source(const std::shared_ptr<Sandbox>& sandbox, uint32_t output_index, const std::string& path,
+  void record_put_source(Attempt& attempt, uint32_t output_index, const std::string& path,
                          PutServer::Responder respond);
   void finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
   void run_periodic_work();
@@ -78,6 +78,7 @@ class AttemptHost {
   const uint64_t incarnation_;
   const bool allows_unreserved_copies_;
   InputStager stager_;
+  WriteWatcher write_watcher_;
   std::map<SandboxId, Attempt> attempts_;
   std::weak_ptr<Sandbox> last_started_sandbox_;
   SandboxPool pool_;

@@ -5,18 +5,22 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <vector>
+
+#include "runtime/write_watcher.h"
 
 namespace handoff::worker {
 
-// The state of a source before its copy. It holds no descriptor, which would keep a deleted source on the disk.
+// The state of a source before its copy.
 class PutSource {
  public:
-  // Blocks on the disk. `path` is absolute, or empty for a stream.
-  explicit PutSource(std::string path);
+  // Blocks on the disk. The worker reaches the source at `path`, which is empty for a stream. `name` is for messages.
+  PutSource(WriteWatcher& watcher, std::string path, std::string name);
 
-  const std::string& get_path() const { return path_; }
+  const std::string& get_name() const { return name_; }
 
-  // Returns false if the source is unchanged, or has been deleted or replaced. Blocks on the disk.
+  // Whether the source has been written to, even if it was then renamed or deleted. If it could not be watched, its
+  // absence counts as a change too. Blocks on the disk.
   bool has_changed() const;
 
  private:
@@ -26,9 +30,14 @@ class PutSource {
 
   std::optional<Identity> read_identity() const;
 
+  void add_watches();
+
+  WriteWatcher* watcher_;
   std::string path_;
-  std::optional<Identity> identity_;  // Empty if the worker has no file at this path.
-  std::optional<uint64_t> stamp_;
+  std::string name_;
+  std::vector<std::shared_ptr<WriteWatcher::Watch>> watches_;  // Empty if one could not be added.
+  std::optional<Identity> identity_;                           // Empty if the worker has no file at this path.
+  std::optional<uint64_t> stamp_;  // Also shows writes through a mapping, a symbolic link or another machine.
 };
 
 }  // namespace handoff::worker

@@ -152,7 +152,7 @@ absl::Status check_put_sources(const Sandbox& sandbox) {
     return absl::InvalidArgumentError(
         fmt::format("output {} may be incomplete: {} has changed since the start of its `handoff put`. Wait for its "
                     "writers before the put, and delete it before you use its name again",
-                    sandbox.get_spec().output_names(static_cast<int>(index)), source.get_path()));
+                    sandbox.get_spec().output_names(static_cast<int>(index)), source.get_name()));
   }
   return absl::OkStatus();
 }

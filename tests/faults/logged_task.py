@@ -166,12 +166,9 @@ def run_task(spec: Record) -> int:
             if put_output(name, f"out/{name}") != 0:
                 append_record(log_path, "put_failed", id=identity)
                 return 1
-            # Neither a write in place nor a new file may reach the saved bytes. A changed source that still exists
-            # would fail the attempt, so it is deleted in between.
-            late_header = {**header, "errors": [f"{task}/{name} was written after its put"]}
-            write_object(f"out/{name}", late_header)
+            # A write to the source itself would fail the attempt, so other bytes replace it.
             (shutil.rmtree if name.endswith(DIRECTORY_SUFFIX) else os.unlink)(f"out/{name}")
-            write_object(f"out/{name}", late_header)
+            write_object(f"out/{name}", {**header, "errors": [f"{task}/{name} was written after its put"]})
             if put_output(name, f"out/{name}") == 0:
                 append_record(log_path, "second_put", id=identity)
     append_record(log_path, "end", id=identity, exit_code=int(is_failing))

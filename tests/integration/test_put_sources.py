@@ -33,6 +33,10 @@ def test_write_after_the_put_fails_the_attempt(start_cluster, tmp_path, results)
         "program": f"echo a > f; {sys.executable} {tmp_path}/append.py & handoff put x f",
         "inherited": f"exec 3> f; {writer} >&3 & {STARTED}; handoff put x f",
         "link": "echo a > f; ln -s f g; handoff put x g; rm g; echo b >> f",
+        "deleted-before-write": f"{writer} > f & {STARTED}; handoff put x f; rm f",
+        "deleted-after-write": "echo a > f; handoff put x f; echo b >> f; rm f",
+        "renamed": "echo a > f; handoff put x f; mv f g; echo b >> g",
+        "deleted-directory": f"mkdir -p f/d; {writer} > f/d/g & {STARTED}; handoff put x f; rm -r f",
         "same-size": "echo a > f; handoff put x f; sleep 0.02; echo b > f",
     }
     commands = {name: f"{command}; touch stored" for name, command in commands.items()}
@@ -58,6 +62,12 @@ def test_put_waits_for_no_process_and_its_source_may_be_deleted(start_cluster, r
     }
     _, names = run_in_each_sandbox(start_cluster, results, commands, exit_code=0, background_timeout="5s")
     assert read_tree(results) == {f"{name}/x": "a\n" for name in names}
+
+
+def test_source_directory_may_be_deleted(start_cluster, results):
+    commands = {"t": "mkdir -p f/d; echo a > f/d/g; handoff put x f; rm -r f; mkdir f; touch f/other"}
+    _, names = run_in_each_sandbox(start_cluster, results, commands, exit_code=0)
+    assert read_tree(results) == {f"{name}/x/d/g": "a\n" for name in names}
 
 
 def test_put_of_a_file_that_does_not_exist_yet_fails(start_cluster, results):
