@@ -59,6 +59,7 @@ The simulator ran `bench/generate_workload.py compute --workers 8 --scale 2 --si
 | 500 MB disks | Fails for space | 675 s, 0.6 GB spilled |
 | 250 MB disks | Fails for space | 2,359 s, 15.9 GB spilled |
 
+These runs had the stall steps of 0.5.0. With the four steps that replaced them, the second row took 169 s, and the last two 718 s and 2,417 s.
 A job that exceeds its disks finishes, but slowly: only a stall spills, and a stall starts one task at a time.
 
 ## What failed
@@ -66,3 +67,16 @@ A job that exceeds its disks finishes, but slowly: only a stall spills, and a st
 - 17 of the first 600 simulated seeds with minimal disks never ended. A result of `rerun = "never"` had lost its last replica while
   its task still waited for another output. The scheduler noted the need for a replica only for available objects, so the collector never got a holder.
 - `run --local` stopped its workers before they had deleted the prefix. The command now deletes it itself, once they are gone.
+- A job that was cancelled after the loss of an exporting worker left that worker's multipart uploads until the next submit. The end of such a job now
+  journals its results URL like a prefix.
+- In a stopped job, a result waited without end for a lost result of the same task, which nothing would recompute. It is now exported alone.
+
+## Can the simulator's checks fail?
+
+| Planted bug | First failing seed of `faults --exports` |
+|---|---|
+| A copy whose write has failed is journaled | 7 |
+| The export sequence is not raised | 7 |
+| An outage counts as the loss of a stored copy | 121 |
+| A restart forgets the prefixes of ended jobs | 785 |
+| The answer to an export of earlier bytes delivers the new ones | None within 50 s of seeds. `StorageTest.ExportOfReplacedBytesDeliversNothing` covers that order of events |

@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faulty_proxy import Fault
@@ -119,7 +120,7 @@ def test_missing_and_differing_stored_copies_are_recomputed(
 def test_next_worker_deletes_the_prefix_of_a_job_that_ended_without_workers(
     bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
-    cluster = start_cluster(worker_count=1, worker_arguments=["--ephemeral"])
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--protect", "machine"])
     job_id = cluster.submit(make_cohort_job(bucket.url, tmp_path / "gate", rerun="never"))
     wait_for_alignments(cluster, job_id)
     cluster.workers["worker-0"].kill()
@@ -134,7 +135,9 @@ def test_next_worker_deletes_the_prefix_of_a_job_that_ended_without_workers(
 
 
 def test_job_spills_what_exceeds_the_disk(start_cluster: Callable[..., Cluster], tmp_path: Path, results: Path) -> None:
-    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "50M"])
+    cluster = start_cluster(
+        worker_count=1, scheduler_arguments=["--lease", "2s"], worker_arguments=["--disk-limit", "50M"]
+    )
     store = tmp_path / "store"
     store.mkdir()
     job = cluster.write_job(
@@ -168,10 +171,14 @@ results = ["size"]
 
 
 def test_local_run_leaves_nothing_in_the_store(bucket: Bucket, tmp_path: Path, results: Path) -> None:
-    (tmp_path / "gate").touch()
-    (tmp_path / "job.toml").write_text(make_cohort_job(bucket.url, tmp_path / "gate", rerun="never"))
-    bucket.proxy.faults = [Fault("delay", "^(DELETE|POST .*delete|GET .*list-type)", seconds=0.5)]
-    bucket.put_object("other", "")
-    run_handoff("run", tmp_path / "job.toml", "--local", 1, "--results", results)
-    assert read_tree(results) == EXPECTED_RESULTS
+    """Only a full disk makes a local run use its store, so the test writes below the job's prefix itself."""
+    (tmp_path / "job.toml").write_text(make_cohort_job(bucket.url, tmp_path / "gate"))
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(run_handoff, "run", tmp_path / "job.toml", "--local", 1, "--results", results)
+        claim = wait_until(lambda: next(results.glob(".handoff/claim-*"), None), "the job has claimed its results")
+        assert claim is not None
+        bucket.put_object(f"{claim.name.removeprefix('claim-')}/copy", "")
+        bucket.put_object("other", "")
+        (tmp_path / "gate").touch()
+        run.result()
     assert bucket.list_keys() == ["other"]

@@ -18,4 +18,6 @@ add_test(NAME hold_minimal_disk_seeds
 add_test(NAME unreachable_worker_seeds
          COMMAND handoff_simulator faults --unreachable-worker --count ${variant_seed_count} --processes 2)
 add_test(NAME import_seeds COMMAND handoff_simulator faults --imports --hold --count ${variant_seed_count} --processes 2)
+add_test(NAME store_seeds COMMAND handoff_simulator faults --store --count ${variant_seed_count} --processes 2)
+add_test(NAME export_seeds COMMAND handoff_simulator faults --exports --hold --count ${variant_seed_count} --processes 2)
 add_test(NAME planted_bugs_apply COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --dry-run)

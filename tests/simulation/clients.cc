@@ -67,6 +67,8 @@ JobClient::ProcessState::ProcessState(World& world, double repeat_probability)
 
 JobClient::JobClient(World& world, uint32_t job_index, const JobClient* predecessor)
     : world_(world), job_index_(job_index), scenario_(world.scenario.jobs[job_index]), predecessor_(predecessor) {
+  if (const std::string& url = scenario_.graph->get_results_url(); !url.empty())
+    world.object_store.results_epochs.try_emplace(url, scenario_.graph->get_results_epoch());
   restart_process(0);
 }
 
@@ -85,12 +87,19 @@ bool JobClient::prepare_takeover() {
   if (!predecessor_->hold_time_ && !predecessor_->final_status_) return false;
   if (world_.get_time() < predecessor_->hold_time_.value_or(predecessor_->end_time_) + scenario_.submit_time)
     return false;
+  // From here on, no export of the predecessor changes a result.
+  const std::string& results_url = scenario_.graph->get_results_url();
+  std::map<std::string, ObjectContent> results = predecessor_->results_;
+  if (!results_url.empty()) {
+    world_.object_store.results_epochs[results_url] = scenario_.graph->get_results_epoch();
+    world_.object_store.abort_exports(results_url, scenario_.graph->get_results_epoch() - 1);
+    results = world_.object_store.list_current_results(results_url);
+  }
   HeldJobTakeover takeover{.token = make_submit_token(predecessor_->job_index_)};
   for (ObjectIndex object = 0; object < scenario_.graph->get_object_count(); ++object) {
-    const auto result = predecessor_->results_.find(scenario_.graph->get_object_name(object));
+    const auto result = results.find(scenario_.graph->get_object_name(object));
     // The others count as deleted by the user.
-    if (result != predecessor_->results_.end() && world_.random.draw_bool(0.9))
-      takeover.delivered_results[object] = result->second;
+    if (result != results.end() && world_.random.draw_bool(0.9)) takeover.delivered_results[object] = result->second;
   }
   world_.takeover_graphs[job_index_] = add_takeover(*scenario_.graph, std::move(takeover)).value();
   return true;
@@ -115,7 +124,9 @@ void JobClient::submit_job() {
     }
     if (!record_status(reply)) return;
     request_uploads();
-    state_->process->schedule_action(scenario_.collector_delay_us, [this] { request_results(); });
+    state_->process->schedule_action(scenario_.collector_delay_us, [this] {
+      scenario_.graph->get_results_url().empty() ? request_results() : request_status();
+    });
     if (!scenario_.cancel_time) return;
     state_->process->schedule_action(std::max<TimeUs>(0, *scenario_.cancel_time - world_.get_time()),
                                      [this] { cancel_job(); });
@@ -189,6 +200,16 @@ void JobClient::push_upload(const pb::ObjectLocation& location, uint32_t generat
   }
   if (world_.get_time() >= deadline) return end_push(/*has_failed=*/true);
   state_->process->schedule_action(kPollIntervalUs, [=, this] { push_upload(location, generation, deadline); });
+}
+
+void JobClient::request_status() {
+  pb::ClientRequest request;
+  request.mutable_status()->set_job(job_);
+  request.mutable_status()->set_wait_ms(kCollectWaitMs);
+  state_->collector.send_request(request, [this](const pb::ClientReply& reply) {
+    if (!record_status(reply)) return;
+    state_->process->schedule_action(hold_time_ ? kSecond : kPollIntervalUs, [this] { request_status(); });
+  });
 }
 
 void JobClient::request_results() {

@@ -79,6 +79,8 @@ class JobClient {
   bool record_status(const pb::ClientReply& reply);
   void request_uploads();
   void push_upload(const pb::ObjectLocation& location, uint32_t generation, TimeUs deadline);
+  // In place of request_results, for a job whose workers export the results.
+  void request_status();
   void request_results();
   void download_result(const pb::ObjectLocation& location, int address_index);
   void cancel_job();

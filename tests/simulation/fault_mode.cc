@@ -16,6 +16,7 @@
 #include "simulation/protection_mode.h"
 #include "simulation/random_scenario.h"
 #include "simulation/simulation.h"
+#include "simulation/store_scenario.h"
 
 namespace handoff::simulation {
 namespace {
@@ -60,6 +61,7 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
     scenario.workers.push_back(scenario.workers.front());
   }
   if (options.holds_jobs) add_held_jobs(scenario);
+  if (options.has_store || options.exports_results) add_storage(scenario, options.exports_results);
   if (options.is_traced) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);  // An abort must not lose the end of the trace.
     print_scenario(scenario);

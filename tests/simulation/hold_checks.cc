@@ -142,6 +142,7 @@ std::vector<int64_t> PromiseChecker::count_held_output_bytes(const JobHistory& j
     const TaskIndex source = held_job.graph.get_producer(object);
     const ObjectContent content = held_job.get_content(object);
     if (held_job.graph.get_settings(source).is_upload || held_job.graph.get_consumers(object).empty() ||
+        held_job.is_in_store(object) ||
         !(replicas_.has_listed_copy(held_job.journaled.id, object, content, /*accepts_cache=*/true) ||
           replicas_.has_reported_copy(held_job.journaled.id, object, content))) {
       continue;
@@ -167,7 +168,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
     has_copies[task] =
         std::ranges::all_of(held_job.graph.get_outputs(find_task_in(held_job, job, task)), [&](ObjectIndex output) {
           return (held_job.graph.get_consumers(output).empty() && !held_job.graph.is_result(output)) ||
-                 find_healthy_holder(held_job, output);
+                 held_job.is_in_store(output) || find_healthy_holder(held_job, output);
         });
   }
   for (int index = 0; index < record.objects_size(); ++index) {
@@ -175,6 +176,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
     if (held_job.protected_objects.contains(held_object) &&
         !job.graph.get_settings(job.graph.get_producer(record.objects(index))).is_upload)
       job.protected_objects.insert(record.objects(index));
+    if (held_job.damaged_objects.contains(held_object)) job.damaged_objects.insert(record.objects(index));
     replicas_.rename_object(record.held_job(), record.held_objects(index),
                             held_job.get_content(record.held_objects(index)), {record.job(), record.objects(index), 1});
   }

@@ -33,6 +33,9 @@ struct JobHistory {
   bool is_live() const { return !end_time.has_value(); }
   RerunMode get_rerun_mode(TaskIndex task) const { return graph.get_settings(task).rerun; }
   bool is_in_store(ObjectIndex object) const { return journaled.store_urls.contains(object); }
+  bool has_stored_copy(ObjectIndex object) const {
+    return is_in_store(object) || journaled.objects[object].is_exported;
+  }
   bool is_never_output(ObjectIndex object) const {
     const TaskSettings& settings = graph.get_settings(graph.get_producer(object));
     return settings.rerun == RerunMode::kNever && !settings.is_upload;
@@ -91,6 +94,7 @@ struct JobHistory {
   std::set<ObjectIndex> protected_objects;
   std::set<TaskIndex> rejected_tasks;  // A rerun has contradicted a finished task with rerun=never.
   bool has_adopted_never_task = false;
+  std::set<ObjectIndex> damaged_objects;  // The scheduler has found that a fault has destroyed their stored copies.
   bool awaits_larger_disks = false;
   std::set<ObjectIndex> unneeded_unsynced_objects;  // Nothing needed them when their task was saved.
   std::optional<TimeUs> hold_time;

@@ -53,6 +53,9 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   for (const auto& [worker_id, worker] : absent_workers_)
     has_replaced_absent_worker_ |= replicas_.get_worker_id(worker) != worker_id;
   for (const auto& [worker_id, frame] : turn.sent_frames) {
+    for (const pb::SchedulerMessage& message : frame.messages()) {
+      if (message.has_store_copy()) check_store_order(message.store_copy());
+    }
     const bool is_shutdown = std::ranges::any_of(frame.messages(), &pb::SchedulerMessage::has_shutdown);
     replicas_.apply_orders(worker_id, frame, [&](const ObjectId& id, const ObjectContent& content, bool is_cache) {
       batch_end_checks_.push_back([=, this] {
@@ -75,6 +78,7 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     const JobScenario& scenario = world_.scenario.jobs[parse_submit_token(record.job().token())];
     SIMULATION_EXPECT(jobs_.try_emplace(record.job().job(), scenario, record.job().job()).second,
                       "job={} is journaled twice", record.job().job());
+    get_job(record.job().job()).journaled.token = record.job().token();
   } else if (record.has_worker()) {
     apply_worker_record(record.worker());
   } else if (record.has_task()) {
@@ -82,8 +86,9 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
   } else if (record.has_delivery()) {
     apply_delivery_record(record.delivery());
   } else if (record.has_stored_copy()) {
-    SIMULATION_EXPECT(get_job(record.stored_copy().job()).journaled.apply_stored_copy(record.stored_copy()),
-                      "invalid record: {}", record.ShortDebugString());
+    apply_stored_copy_record(record.stored_copy());
+  } else if (record.has_store_prefix()) {
+    journaled_prefixes_.insert(record.store_prefix().url());
   } else if (record.has_put()) {
     const AttemptId id = from_proto(record.put().id());
     const ObjectIndex object = get_job(id.job).graph.get_first_output(id.task) + record.put().output_index();
@@ -290,7 +295,7 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
            });
   };
   const auto is_lost = [&](ObjectIndex output) {
-    if (!job.is_needed(output)) return false;
+    if (!job.is_needed(output) || job.has_stored_copy(output)) return false;
     if (continues_rerun(output)) return true;
     return find_holder_silence(job, output).value_or(min_silence_us_) >= min_silence_us_ &&
            !replicas_.find_healthy_holder(id.job, output, job.get_content(output), turn_time_,
@@ -337,7 +342,7 @@ void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, ui
 bool PromiseChecker::is_rerun_unneeded(const JobHistory& job, TaskIndex task) const {
   const TaskRow& row = job.journaled.tasks[task];
   return row.has_committed() && !row.is_stale && std::ranges::all_of(job.list_outputs(task), [&](ObjectIndex output) {
-           return !job.is_needed(output) ||
+           return !job.is_needed(output) || job.has_stored_copy(output) ||
                   replicas_.find_last_contact(job.journaled.id, output, job.get_content(output)) >
                       first_event_time_ - min_silence_us_;
          });
@@ -352,11 +357,13 @@ size_t PromiseChecker::count_faults(std::initializer_list<FaultKind> kinds) cons
 bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const {
   const TaskIndex producer = job.graph.get_producer(object);
   const TaskRow& row = job.journaled.tasks[producer];
+  if (job.has_stored_copy(object) && !row.is_stale) return false;
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
   if (job.graph.get_settings(producer).is_skipped) return false;
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
   // The faults of one worker cannot destroy a protected object. check_protection says which objects must become one.
-  return !job.protected_objects.contains(object) || replicas_.count_affected_workers() >= 2;
+  return !job.protected_objects.contains(object) || job.damaged_objects.contains(object) ||
+         replicas_.count_affected_workers() >= 2;
 }
 
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
@@ -433,6 +440,7 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
     return;
   }
   SIMULATION_EXPECT(!job.hold_time, "the held job={} ends as {}", status.id(), status.state());
+  check_exported_results(job);
   for (TaskIndex task = 0; task < job.graph.get_task_count(); ++task) {
     if (job.graph.get_settings(task).is_upload) continue;
     const TaskRow& row = job.journaled.tasks[task];
@@ -453,6 +461,7 @@ void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent&
   const TaskRow& producer = job.journaled.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
   if (job.rewritten_tasks.contains(job.graph.get_producer(id.object)) || job.is_in_store(id.object)) return;
+  if (job.has_stored_copy(id.object) && !job.is_never_output(id.object)) return;
   SIMULATION_EXPECT(!(job.is_needed(id.object) || must_keep_for_takeover(job, id.object)) ||
                         replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),
                     "promise 3: the scheduler deletes {}, the last {}copy of a needed object", id,

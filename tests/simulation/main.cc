@@ -27,6 +27,8 @@ void add_fault_options(CLI::App& command, FaultModeOptions& options) {
                    "Two workers with minimal disks, many tasks with rerun=never, and faults on one worker");
   command.add_flag("--unreachable-worker", options.has_unreachable_worker,
                    "A further worker has a data port that no client ever reaches");
+  command.add_flag("--store", options.has_store, "Jobs have a store, which has faults too");
+  command.add_flag("--exports", options.exports_results, "Like --store, and workers export the results");
   command.add_flag("--hold", options.holds_jobs, "Jobs fail with hold_on_failure, and corrected jobs take over");
   command.add_flag("--trace", options.is_traced, "Print the scenario, and every message, record, event and effect");
 }

@@ -49,6 +49,19 @@ bool ObjectStore::has_keys_below(const std::string& prefix_url) const {
          std::ranges::any_of(incomplete_uploads, [&](const auto& upload) { return upload.second.starts_with(prefix); });
 }
 
+std::map<std::string, ObjectContent> ObjectStore::list_current_results(const std::string& results_url) const {
+  std::map<std::string, ObjectContent> results;
+  for (const auto& [task, request] : receipts) {
+    for (const pb::ExportResults::Result& result : request.results()) {
+      const auto entry = objects.find(results_url + "/" + result.path());
+      if (task.first == results_url && entry != objects.end() && !entry->second.is_corrupt &&
+          entry->second.content == from_proto(result.content()))
+        results[result.path()] = entry->second.content;
+    }
+  }
+  return results;
+}
+
 void ObjectStore::write_intent(const pb::ExportResults& request) {
   ExportRank& rank = highest_intents_[{request.results_url(), request.task_name()}];
   rank = std::max(rank, {request.epoch(), request.sequence()});

@@ -55,6 +55,9 @@ class ObjectStore {
   void abort_exports(const std::string& results_url, uint64_t max_epoch);
   bool is_superseded(const pb::ExportResults& request) const;
 
+  // Returns by path the results that still have the bytes of their receipts.
+  std::map<std::string, ObjectContent> list_current_results(const std::string& results_url) const;
+
   // Whether an object or an incomplete upload lies below `prefix_url`.
   bool has_keys_below(const std::string& prefix_url) const;
 

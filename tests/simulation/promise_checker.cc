@@ -161,6 +161,7 @@ void PromiseChecker::check_cleanup() {
   world_.events.schedule_action(kSecond, [this] { check_cleanup(); });
   for (const auto& [id, job] : jobs_) {
     if (job.is_live()) continue;
+    check_store_cleanup(job);
     for (const auto& machine : world_.workers) {
       const TimeUs start_time = std::max(*job.end_time, replicas_.get_recovery_time(machine->index));
       if (world_.get_time() < start_time + kCleanupTimeoutUs) continue;

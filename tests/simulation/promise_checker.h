@@ -43,6 +43,9 @@ class PromiseChecker : public Observer {
   void observe_space_wait(JobId id) override;
   bool has_replaced_absent_worker() const override { return has_replaced_absent_worker_; }
   void observe_result(const ObjectId& id, const ObjectContent& content) override;
+  void observe_store_write(uint32_t worker, const std::string& url, const ObjectContent& content) override;
+  void observe_store_delete(uint32_t worker, const std::string& url) override;
+  void observe_export(uint32_t worker, const pb::ExportResults& request) override;
 
  private:
   // promise_checker.cc: what workers and clients do.
@@ -99,6 +102,14 @@ class PromiseChecker : public Observer {
   // Returns the largest size for which healthy workers can hold the two copies of an output of `job` with rerun=never.
   uint64_t find_protecting_disk(const JobHistory& job) const;
 
+  // store_checks.cc.
+  void check_store_order(const pb::StoreCopy& order);
+  void apply_stored_copy_record(const pb::StoredCopyRecord& record);
+  // Requires that `job` has finished.
+  void check_exported_results(const JobHistory& job) const;
+  // Requires that `job` has ended.
+  void check_store_cleanup(const JobHistory& job) const;
+
   // hold_checks.cc.
   void apply_hold(JobHistory& job);
   // Call after a record of a held job has changed `task`.
@@ -136,6 +147,8 @@ class PromiseChecker : public Observer {
   ReplicaHistory replicas_;
   std::map<JobId, JobHistory> jobs_;
   std::set<std::tuple<JobId, ObjectIndex, Checksum>> synced_contents_;
+  std::map<std::string, ObjectContent> written_contents_;  // The last write to each URL.
+  std::set<std::string> journaled_prefixes_;
   std::vector<TimeUs> contact_times_;
   std::vector<TimeUs> lease_deadlines_;
   std::vector<std::optional<TimeUs>> first_lease_times_;  // By worker, for its current process.

@@ -13,7 +13,6 @@ TEST(StoreTest, CollectorGetsResultThatOnlyTheStoreHas) {
   for (const uint64_t seed : {23, 37, 171}) {
     Scenario scenario = generate_random_scenario(seed, Focus::kRedundancy);
     add_storage(scenario, /*exports_results=*/false);
-    scenario.is_checked = false;
     EXPECT_EQ(run_simulation(scenario).violation, "") << "seed=" << seed;
   }
 }

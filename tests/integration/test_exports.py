@@ -1,0 +1,93 @@
+"""An exported result is a replica: it frees the workers' disks, and a loss downloads it."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from faulty_proxy import Fault
+from harness import Cluster, make_wait_command, wait_until
+from object_store import Bucket
+
+
+def make_cohort_job(sample_count: int, size: str, gate: Path) -> str:
+    """Returns a job whose `align` results are read again, one at a time, once `gate` exists."""
+    return f"""
+axes.sample = {[str(index) for index in range(sample_count)]}
+
+[tasks.align]
+for = ["sample"]
+command = "head -c {size} /dev/urandom > out/gvcf; touch out/index"
+outputs = ["gvcf", "index"]
+results = ["gvcf", "index"]
+disk = "{size}"
+
+[tasks.model]
+inputs = ["align/index"]
+command = "{make_wait_command(gate)}; touch out/model"
+outputs = ["model"]
+disk = "1M"
+
+[tasks.call]
+for = ["sample"]
+inputs = ["align/gvcf", "model/model"]
+command = "wc -c < in/align/gvcf > out/size"
+outputs = ["size"]
+results = ["size"]
+disk = "1M"
+"""
+
+
+def wait_for_end(cluster: Cluster, job_id: int) -> Any:
+    wait_until(lambda: cluster.get_status(job_id)["state"] not in ("running", "collecting"), "the job has ended")
+    return cluster.get_status(job_id)
+
+
+def read_sizes(bucket: Bucket) -> list[int]:
+    return [int(size) for size in bucket.read_tree("results/call/").values()]
+
+
+def test_no_delivered_result_is_recomputed_after_all_workers_are_replaced(
+    bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(scheduler_arguments=["--lease", "2s"])
+    job_id = cluster.submit(make_cohort_job(8, "1M", tmp_path / "gate"), "--results", f"{bucket.url}/results")
+    wait_until(lambda: cluster.get_status(job_id)["delivered_result_count"] == 16, "every align is exported")
+    for worker in list(cluster.workers.values()):
+        worker.kill()
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    (tmp_path / "gate").touch()
+    cluster.start_worker()
+    status = wait_for_end(cluster, job_id)
+    assert (status["state"], status["rerun_count"], status["bytes_spilled"]) == ("finished", 0, 0)
+    assert read_sizes(bucket) == [1 << 20] * 8
+
+
+def test_cohort_with_results_of_ten_times_the_disks_finishes(
+    bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(worker_arguments=["--disk-limit", "40M"])
+    (tmp_path / "gate").touch()
+    job_id = cluster.submit(make_cohort_job(100, "8M", tmp_path / "gate"), "--results", f"{bucket.url}/results")
+    status = wait_for_end(cluster, job_id)
+    assert (status["state"], status["rerun_count"], status["bytes_spilled"]) == ("finished", 0, 0)
+    assert status["bytes_exported"] >= 10 * 2 * (40 << 20)
+    assert read_sizes(bucket) == [8 << 20] * 100
+
+
+def test_cancel_removes_the_incomplete_uploads_of_a_killed_worker(
+    bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(worker_count=0)
+    job_id = cluster.submit(make_cohort_job(1, "1M", tmp_path / "gate"), "--results", f"{bucket.url}/results")
+    part_fault = Fault("hold", "^PUT .*partNumber")
+    bucket.proxy.faults = [part_fault]
+    worker = cluster.start_worker()
+    wait_until(lambda: part_fault.hit_count > 0, "the export sends a part")
+    worker.kill()
+    cluster.wait_for_workers([worker.name], "lost")
+    cluster.run("cancel", job_id)
+    bucket.proxy.faults = []
+    assert bucket.list_incomplete_uploads()
+    cluster.start_worker()
+    wait_until(lambda: not bucket.list_incomplete_uploads(), "the uploads are aborted", timeout=30)
