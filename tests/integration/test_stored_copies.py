@@ -1,5 +1,6 @@
 """The job's store keeps what no worker can keep, and nothing else."""
 
+import os
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -173,11 +174,15 @@ results = ["size"]
 def test_local_run_leaves_nothing_in_the_store(bucket: Bucket, tmp_path: Path, results: Path) -> None:
     """Only a full disk makes a local run use its store, so the test writes below the job's prefix itself."""
     (tmp_path / "job.toml").write_text(make_cohort_job(bucket.url, tmp_path / "gate"))
+    environment = {**os.environ, "TMPDIR": str(tmp_path)}
     with ThreadPoolExecutor() as executor:
-        run = executor.submit(run_handoff, "run", tmp_path / "job.toml", "--local", 1, "--results", results)
-        claim = wait_until(lambda: next(results.glob(".handoff/claim-*"), None), "the job has claimed its results")
-        assert claim is not None
-        bucket.put_object(f"{claim.name.removeprefix('claim-')}/copy", "")
+        arguments = ["run", tmp_path / "job.toml", "--local", 1, "--results", results]
+        run = executor.submit(run_handoff, *arguments, env=environment)
+        # A stored graph has the name of its job's token.
+        graphs = wait_until(
+            lambda: list(tmp_path.glob("handoff-*/scheduler/graphs/" + "[0-9a-f]" * 32)), "a graph exists"
+        )
+        bucket.put_object(f"{graphs[0].name}/copy", "")
         bucket.put_object("other", "")
         (tmp_path / "gate").touch()
         run.result()
