@@ -167,7 +167,10 @@ def run_task(spec: Record) -> int:
                 append_record(log_path, "put_failed", id=identity)
                 return 1
             # A write to the source itself would fail the attempt, so other bytes replace it.
-            (shutil.rmtree if name.endswith(DIRECTORY_SUFFIX) else os.unlink)(f"out/{name}")
+            if name.endswith(DIRECTORY_SUFFIX):
+                shutil.rmtree(f"out/{name}")
+            else:
+                os.unlink(f"out/{name}")
             write_object(f"out/{name}", {**header, "errors": [f"{task}/{name} was written after its put"]})
             if put_output(name, f"out/{name}") == 0:
                 append_record(log_path, "second_put", id=identity)
