@@ -1,6 +1,7 @@
 """Isolates concurrent tests from each other's CPU load, deletes their files, and starts their S3 servers."""
 
 import os
+import socket
 from collections.abc import Iterator
 from contextlib import closing
 
@@ -28,6 +29,19 @@ def pytest_runtest_makereport(item, call):
     item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
     if call.when == "teardown" and not item.stash[HAS_FAILED] and "tmp_path" in item.funcargs:
         delete_test_files(item.funcargs["tmp_path"])
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_storage() -> Iterator[None]:
+    """Without `bucket`, an s3:// URL leads to a loopback port that refuses connections, never to the user's account."""
+    with socket.socket() as reserved_socket, pytest.MonkeyPatch.context() as patch:
+        reserved_socket.bind(("127.0.0.1", 0))
+        patch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{reserved_socket.getsockname()[1]}")
+        patch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+        patch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+        for name in ("AWS_SESSION_TOKEN", "HANDOFF_STORAGE"):
+            patch.delenv(name, raising=False)
+        yield
 
 
 @pytest.fixture(scope="session")
