@@ -21,3 +21,16 @@ Cases that needed care:
 - A resume that dates a kept result changes its version. It records the new one, or touching a reference would cost a full read.
 - A write through an existing memory mapping, or a failing disk, changes no version. `--verify` finds it, and revokes the
   version, so that the result stays outdated if that resume fails.
+
+## Measurements
+
+`run --resume --local 1` of an unchanged job, three runs of each program in turn, with a warm page cache. The 32 cores had a load
+average of about 65, so the wall times are noisy.
+
+| Results | Release 0.5.0 | With versions |
+|---|---|---|
+| 100,000 of 7 bytes | 4.2 to 5.6 s | 2.6 to 2.9 s |
+| The same with `--dry-run` | 2.5 to 3.5 s | 1.3 to 1.5 s |
+| 8 of 500 MiB, `--dry-run`, CPU time | 0.9 s | Under 0.01 s |
+
+The overlap check first made three serial `stat` calls per result, and the resume took up to 8.3 s under that load. It now makes one, on eight threads.

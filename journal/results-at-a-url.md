@@ -20,3 +20,21 @@ results would have marked their ancestors as having to reproduce their outputs, 
 
 A results directory becomes a URL by copying it, or with `file://`: the first epoch includes its manifest. The reverse is refused,
 because a collector would neither see the receipts nor stop the exports.
+
+A submit that starts between another's second epoch and its arrival at the scheduler sees no live job. It takes the URL over, and the
+other job fails at its first export.
+
+## Measurements
+
+An unchanged `run --resume` after a detached job with 100,000 results, three times. The 32 cores were shared, with a load average of 25 to 140.
+
+| Location | `--dry-run` | Resume |
+|---|---|---|
+| `file://`, with the receipts still to replay | 2.2 s | 3.2 s |
+| `file://`, later | 1.3 and 1.5 s | 1.6 and 2.0 s |
+| MinIO on tmpfs, about 1,000 listings | 59 and 61 s | 60 and 66 s |
+| **MinIO, about 10 listings**, one run | 8.6 s | 8.9 s |
+
+The client asks for each path both as a file and as a directory. That doubled the groups' sizes past the threshold for a split,
+and MinIO reads the whole parent directory for each listing. The threshold now grows with the number of results. The remaining time is
+[MinIO's for one listing](export-fencing.md#receipts), so the goal of 5 s is missed there; the client uses 1.8 s of CPU time.

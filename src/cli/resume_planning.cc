@@ -127,7 +127,7 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
         "environment. Start the workers first, or discard those outputs with `handoff cancel {0}`",
         options.held_job->id));
   }
-  const std::jthread notice = schedule_notice("computing the checksums of the results");
+  const std::jthread notice = schedule_notice("comparing the results with their records");
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, store, manifest, options));
   print_choices(resumed.choices);
   absl::Status choice_status =
@@ -150,7 +150,7 @@ absl::StatusOr<ResumedJob> plan_selection(const CommonArguments& common, const J
                                           const CompiledJob& job, ResultStore& store, Manifest* manifest) {
   ResumeOptions options{.reruns_checks = true};
   HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
-  const std::jthread notice = schedule_notice("computing the checksums of the results");
+  const std::jthread notice = schedule_notice("comparing the results with their records");
   return plan_resume(job, store, manifest, options);
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/parallel.h"
+#include "client/file_version.h"
 #include "client/letter_case.h"
 #include "client/path_index.h"
 #include "client/result_locations.h"
@@ -31,6 +33,21 @@ std::vector<std::string> locate_source(const fs::path& path) {
   if (error) return {};
   if (!fs::is_symlink(path, error)) return {target};
   return {target, fs::canonical(fs::absolute(path, error).parent_path(), error) / path.filename()};
+}
+
+// Fails if `path` lies in a recorded result that still exists.
+absl::Status check_enclosing_results(const fs::path& directory, const Manifest& manifest, const std::string& path) {
+  for (std::string_view ancestor = path; remove_last_component(ancestor);) {
+    if (!manifest.results.contains(absl::string_view(ancestor.data(), ancestor.size())) ||
+        !has_content(directory / ancestor)) {
+      continue;
+    }
+    return absl::AlreadyExistsError(
+        fmt::format("the result {} would lie in {}, which is a result of an earlier job; move or delete that one, or "
+                    "choose another --results directory",
+                    (directory / path).string(), (directory / ancestor).string()));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -64,16 +81,7 @@ absl::Status check_source_overlap(const fs::path& directory, const std::vector<s
 }
 
 absl::Status check_result_overlap(const fs::path& directory, const Manifest& manifest, const std::string& path) {
-  for (std::string_view ancestor = path; remove_last_component(ancestor);) {
-    if (!manifest.results.contains(absl::string_view(ancestor.data(), ancestor.size())) ||
-        !has_content(directory / ancestor)) {
-      continue;
-    }
-    return absl::AlreadyExistsError(
-        fmt::format("the result {} would lie in {}, which is a result of an earlier job; move or delete that one, or "
-                    "choose another --results directory",
-                    (directory / path).string(), (directory / ancestor).string()));
-  }
+  HANDOFF_RETURN_IF_ERROR(check_enclosing_results(directory, manifest, path));
   const fs::path target = directory / path;
   if (!is_real_directory(target) || !has_content(target)) return absl::OkStatus();
   const auto record = manifest.results.find(path);
@@ -106,17 +114,27 @@ absl::Status check_nested_metadata(const fs::path& directory, const Manifest& ma
 
 absl::Status check_result_paths(const fs::path& directory, const Manifest& manifest,
                                 const std::vector<std::string>& result_paths, const JobSources& sources) {
+  std::vector<fs::file_status> statuses(result_paths.size());
+  run_in_parallel(result_paths.size(), kStatThreadCount, [&](size_t index) {
+    std::error_code error;
+    statuses[index] = fs::symlink_status(directory / result_paths[index], error);
+  });
   std::vector<std::string> existing_paths;
   std::vector<std::string> unrecorded_paths;
-  for (const std::string& path : result_paths) {
-    if (!has_entry(directory / path)) continue;
-    HANDOFF_RETURN_IF_ERROR(check_nested_metadata(directory, manifest, path, "claim-"));
+  for (size_t index = 0; index < result_paths.size(); ++index) {
+    const std::string& path = result_paths[index];
+    if (!fs::exists(statuses[index])) continue;
+    if (fs::is_directory(statuses[index]))
+      HANDOFF_RETURN_IF_ERROR(check_nested_metadata(directory, manifest, path, "claim-"));
     existing_paths.push_back(path);
     if (!manifest.results.contains(path)) unrecorded_paths.push_back(path);
   }
   HANDOFF_RETURN_IF_ERROR(check_recorded_letter_case(directory, manifest, unrecorded_paths));
   HANDOFF_RETURN_IF_ERROR(check_source_overlap(directory, existing_paths, sources));
-  for (const std::string& path : result_paths) HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory, manifest, path));
+  for (size_t index = 0; index < result_paths.size(); ++index) {
+    const auto check_path = fs::is_directory(statuses[index]) ? check_result_overlap : check_enclosing_results;
+    HANDOFF_RETURN_IF_ERROR(check_path(directory, manifest, result_paths[index]));
+  }
   return absl::OkStatus();
 }
 

@@ -10,9 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Hides the latency of a network file system.
-constexpr size_t kStatThreadCount = 8;
-
 }  // namespace
 
 absl::Status DirectoryStore::update_manifest(Manifest* manifest) {

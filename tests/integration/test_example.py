@@ -1,6 +1,7 @@
 """Runs examples/variant_calling with the real bwa, samtools and bcftools."""
 
 import csv
+import gzip
 import os
 import subprocess
 import tomllib
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 from example_runner import copy_example, generate_data, run_task_command
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster
+from object_store import Bucket
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples" / "variant_calling"
 CALLS_PATH = "concat/cohort.vcf.gz"
@@ -83,3 +85,30 @@ def test_resume_aligns_only_an_added_sample(cluster: Cluster, example: Path, res
     expected_tasks |= {f"{prefix}/chr{number}" for prefix in ("merge/S4", "call") for number in (20, 21, 22)}
     assert executed_tasks == expected_tasks
     check_calls(example, results, tmp_path / "serial")
+
+
+def test_example_runs_from_a_bucket_to_a_bucket_without_a_client(
+    bucket: Bucket, cluster: Cluster, example: Path, results: Path
+) -> None:
+    for path in (example / "data").iterdir():
+        bucket.put_object(f"data/{path.name}", path.read_bytes())
+    job = example / "bucket.toml"
+    job.write_text((example / "job.toml").read_text().replace('"data/', f'"{bucket.url}/data/'))
+    arguments = [job, "--results", f"{bucket.url}/out", "--resume"]
+
+    def compare_with_local_run() -> None:
+        cluster.run("wait", cluster.run("submit", *arguments).stdout.strip())
+        cluster.run("run", example / "job.toml", "--results", results, "--resume")
+        paths = [path for path in results.glob("[!.]*/**/*") if path.is_file()]
+        assert results / CALLS_PATH in paths
+        for path in paths:
+            assert bucket.get_object(f"out/{path.relative_to(results)}") == path.read_bytes(), path
+
+    compare_with_local_run()
+    reads = min((example / "data").glob("*.fq.gz"))
+    reads.write_bytes(gzip.compress(b"".join(gzip.decompress(reads.read_bytes()).splitlines(keepends=True)[800:])))
+    bucket.put_object(f"data/{reads.name}", reads.read_bytes())
+    names = [task["name"] for task in cluster.get_json("run", *arguments, "--dry-run")["tasks"]]
+    samples = {name.split("/")[1] for name in names if name.startswith(("align/", "merge/"))}
+    assert samples == {reads.name.split("_")[0]}
+    compare_with_local_run()

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from faulty_proxy import Fault
 from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
 from object_store import Bucket
 from test_resume_lineage import NONCE, make_copy, make_split, make_task, resume
@@ -298,3 +299,46 @@ def test_missing_bucket_and_wrong_credential_are_named(bucket, cluster):
     cluster.environment["AWS_SECRET_ACCESS_KEY"] = "wrongdummy"
     assert "SignatureDoesNotMatch" in resume(cluster, job, f"{bucket.url}/out", exit_code=2)
     assert cluster.get_json("jobs") == []
+
+
+def test_resume_uploads_the_files_of_a_killed_submitter(location, start_cluster):
+    cluster = start_cluster(worker_count=0)
+    (cluster.directory / "input").write_text("reads\n")
+    job = cluster.write_job([{"files": {"input": "input"}}, make_copy("t", "files/input")])
+    submitter = cluster.spawn("submit", "submit", job, "--results", location.url)
+    wait_until(lambda: cluster.get_json("jobs"))
+    submitter.kill()
+    submitter.wait()
+    cluster.start_worker()
+    submit_and_wait(cluster, job, location, "--resume")
+    assert location.read_tree() == {"t/x": "reads\n"}
+
+
+def test_run_fails_if_a_result_changes_before_the_job_ends(location, cluster, tmp_path):
+    late = make_task("late", f"{make_wait_command(tmp_path / 'gate')}; echo late > out/x")
+    job = cluster.write_job([make_task("early", "echo early > out/x"), late])
+    client = cluster.spawn("run", "run", job, "--results", location.url)
+    wait_until(lambda: any(status["delivered_result_count"] for status in cluster.get_json("jobs")))
+    location.write_file("early/x", "EARLY\n")
+    (tmp_path / "gate").touch()
+    assert client.wait(TIMEOUT_SECONDS) == 1
+    assert f"{location.url}/early/x, were deleted or modified" in cluster.read_log("run")
+    assert list_remaining_tasks(cluster, job, location) == ["early"]
+
+
+def test_failed_check_fails_every_resume(location, cluster):
+    job = cluster.write_job(
+        [make_split(), make_task("good", "true", ["split/x"]), make_task("bad", "false", ["split/x"])]
+    )
+    for _ in range(2):
+        submit_and_wait(cluster, job, location, "--resume", exit_code=1)
+        assert list_remaining_tasks(cluster, job, location) == ["bad"]
+
+
+def test_refusal_or_throttling_outdates_no_result(bucket, cluster):
+    job = write_cohort(cluster, "a")
+    resume(cluster, job, f"{bucket.url}/out")
+    bucket.proxy.faults.append(Fault("error", pattern="^GET .*/a/x$", status=403, code="AccessDenied"))
+    assert f"{bucket.url}/out/a/x" in resume(cluster, job, f"{bucket.url}/out", "--verify", exit_code=2)
+    bucket.proxy.faults[:] = [Fault("error", count=3), Fault("lose_reply", pattern="^PUT .*manifest-", count=2)]
+    assert "0 remain" in resume(cluster, job, f"{bucket.url}/out", "--verify")
