@@ -16,6 +16,7 @@ from harness import make_wait_command, wait_until
     ],
     ids=["overwrite", "truncate", "append", "remove", "directory"],
 )
+@pytest.mark.scheduler_arguments("--protect=none")
 def test_task_that_changes_its_input_affects_no_other(cluster, workload, gate, command):
     cluster.add_worker("worker", shape=1)
     outputs = workload.add_task("producer", outputs={"x": MEGABYTE, "x.d": 1000}, is_random=True, rerun="never")

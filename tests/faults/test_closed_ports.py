@@ -1,7 +1,5 @@
 """A client whose transfers cannot succeed gets an error, and its job keeps what it has computed."""
 
-import time
-
 import pytest
 from fault_cluster import MEGABYTE
 from harness import wait_until
@@ -14,7 +12,7 @@ SHORT_LEASE = "--lease=300ms"
 def test_collector_gives_up_and_a_later_one_gets_the_result(stopped_cluster, rerun):
     """Either the second worker is too small for the result, or the holder is excluded with its only copy."""
     cluster = stopped_cluster
-    cluster.start_scheduler(SHORT_LEASE)
+    cluster.start_scheduler(SHORT_LEASE, "--protect=none")
     link = cluster.create_data_link("holder")
     link.is_refusing = True
     cluster.add_worker("holder")
@@ -99,10 +97,9 @@ def test_upload_tries_every_worker_before_its_timeout(stopped_cluster):
     cluster.wait_for_task(1, "read", "finished")
 
 
-def test_blocked_submit_without_results_directory_keeps_its_job(stopped_cluster):
-    """No resume could take its finished task over, so the job must not stop."""
+def test_blocked_submit_without_results_directory_exits_and_its_job_is_held(stopped_cluster):
     cluster = stopped_cluster
-    cluster.start_scheduler(SHORT_LEASE)
+    cluster.start_scheduler(SHORT_LEASE, "--protect=none")
     link = cluster.create_data_link("blocked")
     link.is_refusing = True
     cluster.add_worker("blocked")
@@ -112,10 +109,11 @@ def test_blocked_submit_without_results_directory_keeps_its_job(stopped_cluster)
         {"name": "acquire", "rerun": "never", "outputs": ["o"], "command": "echo data > out/o"},
         {"name": "report", "inputs": ["files/reads", "acquire/o"], "command": "true"},
     ]
-    client = cluster.spawn("submit", "submit", cluster.write_job(job))
-    wait_until(lambda: cluster.get_json("jobs"), "the job exists")
-    cluster.wait_for_task(1, "acquire", "finished")
-    time.sleep(11)  # Longer than the timeout.
+    job_file = cluster.write_job(job)
+    assert "handoff collect 1 --results DIR" in cluster.run("submit", job_file, exit_code=1).stderr
+    wait_until(lambda: cluster.get_status(1)["state"] == "held", "the job is held")
+
     link.is_refusing = False
-    assert client.wait(60) == 0
-    cluster.wait_for_task(1, "report", "finished")
+    results = cluster.directory / "results"
+    cluster.run("collect", 1, "--results", results, exit_code=1)
+    assert cluster.get_json("run", job_file, "--results", results, "--resume")["adopted_task_count"] == 1

@@ -35,7 +35,8 @@ def test_finished_consumers_rerun_only_if_needed(cluster, workload, is_random, r
     cluster.check_promises()
 
 
-def test_rollback_that_reaches_a_never_task_fails_the_job(cluster, workload):
+@pytest.mark.scheduler_arguments("--protect=none")
+def test_rerun_that_would_roll_back_a_never_task_is_rejected(cluster, workload):
     lose_producer_between_consumers(cluster, workload, {"is_random": True}, {"rerun": "never"})
     errors = str(cluster.finish_workload(workload, "failed")["errors"])
     assert "early" in errors and "rerun=never" in errors

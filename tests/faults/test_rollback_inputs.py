@@ -35,7 +35,7 @@ def wait_for_shortage_note(cluster):
 
 def test_job_keeps_the_output_until_a_larger_worker_joins(stopped_cluster):
     cluster = stopped_cluster
-    cluster.start_scheduler("--lease=1s")
+    cluster.start_scheduler("--protect=none", "--lease=1s")
     cluster.add_worker("small", disk_limit=90 * MEGABYTE)
     cluster.run("submit", cluster.write_job(make_job(cluster.directory)))
     wait_for_shortage_note(cluster)
@@ -52,7 +52,7 @@ def test_job_keeps_the_output_until_a_larger_worker_joins(stopped_cluster):
 def test_job_keeps_the_output_if_only_a_result_is_lost(stopped_cluster):
     """Only a result of `split` is lost. No collector runs until the larger worker has joined."""
     cluster = stopped_cluster
-    cluster.start_scheduler("--lease=1s", "--digest-interval=1s")
+    cluster.start_scheduler("--protect=none", "--lease=1s", "--digest-interval=1s")
     cluster.add_worker("small", disk_limit=90 * MEGABYTE)
     results = cluster.directory / "results"
     split, fetch, join, _ = make_job(cluster.directory)
@@ -67,10 +67,10 @@ def test_job_keeps_the_output_if_only_a_result_is_lost(stopped_cluster):
     assert (cluster.directory / "fetch-runs").read_text() == "run\n"
 
 
-def test_local_run_tries_the_free_space_before_it_evicts(stopped_cluster):
+def test_local_run_tries_the_free_space_before_it_fails(stopped_cluster):
     """Only the hint of the rerun exceeds the free space."""
     cluster = stopped_cluster
-    cluster.start_scheduler("--lease=2s", "--fixed-workers")
+    cluster.start_scheduler("--protect=none", "--lease=2s", "--fixed-workers")
     cluster.add_worker("small", disk_limit=90 * MEGABYTE)
     results = cluster.directory / "results"
     job = cluster.write_job(make_job(cluster.directory, scratch_megabytes=1))

@@ -144,7 +144,7 @@ def test_group_continues_a_confirmed_journal(forked):
 
 @pytest.mark.parametrize("key", ["worker_id", "journal_position", "job_1"])
 def test_worker_with_a_damaged_identity_does_not_stop_the_scheduler(start_cluster, key):
-    cluster = start_cluster(worker_count=0)
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--protect=none"])
     worker = cluster.start_worker()
     job_id = save_result(cluster, worker)
     cluster.kill_scheduler()

@@ -69,7 +69,7 @@ void exclude_source(State& state, WorkerEntry& worker) {
 }
 
 // Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
-void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source, pb::FetchFailed::Cause cause) {
+void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source) {
   WorkerHealth& health = worker.health;
   if (health.download_exclusion_count == 0) health.first_excluded_at = state.now;
   exclude_worker(
@@ -195,7 +195,7 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
   // The counts of exclusions, and so first_excluded_at, outlast a repair until the next successful transfer.
   WorkerHealth& health = (is_receiver_suspected ? destination : source).health;
   if (period.first_at - health.excluded_until > get_max_streak_gap(state)) health.fault_recurred_at = state.now;
-  if (is_receiver_suspected) return exclude_receiver(state, destination, source, cause);
+  if (is_receiver_suspected) return exclude_receiver(state, destination, source);
   exclude_source(state, source);
 }
 

@@ -117,11 +117,17 @@ void check_failing_upload(State& state, Job& job, ObjectIndex object, const Work
   if (extend_failure_streak(state, job.uploads.failures) < timeout_us || std::cmp_less(duration_us, timeout_us)) return;
   if (has_untried_worker(state, job, object, job.uploads.failures)) return;
   state.change_totals(job).set_has_blocked_upload(job.counts.attempt_count > 0);
+  // A resume finds a held job by its results directory.
+  const std::string resume_hint =
+      job.counts.attempt_count > 0 && job.totals.results_directory().id() == 0
+          ? fmt::format(". To keep its finished tasks, run `handoff collect {} --results DIR` before the resume",
+                        job.get_id())
+          : "";
   abort_submit(state, job,
                fmt::format("cannot upload {}: transfers to worker {} at {} have failed for {}, and no worker that the "
-                           "client reaches has space for it. Open that port to the client, or add a worker",
+                           "client reaches has space for it. Open that port to the client, or add a worker{}",
                            job.graph->get_object_name(object), target.get_name(), target.data_address,
-                           format_duration(timeout_us)));
+                           format_duration(timeout_us), resume_hint));
 }
 
 // Whether bytes of any push have arrived that its worker still has.

@@ -128,6 +128,7 @@ class Cluster:
             self.directory / "state",
             "--http",
             "off",
+            "--protect=worker",
             *self.scheduler_options,
         )
 

@@ -55,6 +55,22 @@ TEST(PinnedScenarioTest, SmallUncollectedResultsCauseNoEvictionUnderAHostilePoli
   expect_no_violation(930002075, std::nullopt, false, /*timing_count=*/12, PolicyKind::kHostile);
 }
 
+TEST(PinnedScenarioTest, JobsOnMinimalDisksKeepTheirProtectedObjects) {
+  for (const uint64_t seed :
+       {1900314484U, 1900302230U, 1401401875U, 2032040492U, 3000305330U, 3000326175U, 3000336011U})
+    expect_no_violation(seed, Focus::kRedundancy, true, /*timing_count=*/1);
+}
+
+TEST(PinnedScenarioTest, StoppedJobFailsNoReaderOfALostResult) {
+  for (const uint64_t seed : {1900321731U, 3000326917U})
+    expect_no_violation(seed, Focus::kRedundancy, true, /*timing_count=*/1);
+}
+
+TEST(PinnedScenarioTest, JobThatKeepsRollbackInputsEnds) {
+  for (const uint64_t seed : {1700213664, 1700218872})
+    expect_no_violation(seed, std::nullopt, true, /*timing_count=*/4);
+}
+
 TEST(PinnedScenarioTest, PushThatOutlastsItsUploadIsCancelled) { expect_no_violation(2100300547, std::nullopt, true); }
 
 }  // namespace
