@@ -97,6 +97,7 @@ describes the present.
 | [failure-diagnosis](failure-diagnosis.md) | The logs and inputs of a failed attempt |
 | [dashboard-eta](dashboard-eta.md) | Estimating when a job ends |
 | [dashboard-failover](dashboard-failover.md) | One token for a group, following its leader, and a log that never blocks |
+| [slurm-allocations](slurm-allocations.md) | Following the end of an allocation, and asking Slurm what was allocated |
 | [private-files](private-files.md) | File modes, and cleanup under Slurm |
 | [external-inputs](external-inputs.md) | Declaring what tasks read outside the sandbox, in place of searching for paths |
 

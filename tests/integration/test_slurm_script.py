@@ -1,30 +1,49 @@
-"""The Slurm script's handling of its directory and of arrays, with scripts in place of Slurm's commands."""
+"""The Slurm script's handling of its directory, of arrays and of its time limit, with a script in place of scontrol."""
 
 import contextlib
 import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, wait_until
 
-# Job 7 is the whole array, whose first element is about to end. 7_2 is its last element, and 8 no element.
-SQUEUE = """#!/bin/bash
-[[ $* == *TimeLimit* ]] && { echo 10:00; exit; }
-[[ $* == *"--job 7_2 "* && $SLURM_JOB_ID == 7 || $* == *"--job $SLURM_JOB_ID "* && $SLURM_JOB_ID != 7 ]] || date +%s
-echo $(($(date +%s) + 600))
+# Job 7 is the whole array, whose first element is about to end. 7_2 is its last element, and 8 no element. The file
+# `record` has the fields of the job, and each line of the file `failures` fails one call.
+SCONTROL = """#!/bin/bash
+cd "${0%/*}"
+[[ -s failures ]] && sed -i 1d failures && exit 1
+[[ $* == "show config" ]] && exec cat config
+echo "JobId=7 JobName=a EndTime=0 JobState=FAILED"
+[[ ${!#} == 7 ]] && echo "   JobState=RUNNING TimeLimit=10:00 EndTime=$(date +%s)"
+cat record
 """
+
+
+def write_record(directory: Path, seconds: int, fields: str = "") -> None:
+    """The allocation ends after `seconds`. `fields` take precedence."""
+    end_time = int(time.time()) + seconds
+    (directory / "record.new").write_text(f"   {fields} JobState=RUNNING TimeLimit=10:00 EndTime={end_time}\n")
+    (directory / "record.new").rename(directory / "record")
+
+
+def find_worker_id(allocation: subprocess.Popen[bytes]) -> int:
+    children = Path(f"/proc/{allocation.pid}/task/{allocation.pid}/children").read_text().split()
+    [worker_id] = [child for child in children if Path(f"/proc/{child}/cmdline").read_text().startswith("handoff\0")]
+    return int(worker_id)
 
 
 @pytest.fixture
 def start_allocation(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=0)
     (tmp_path / "scratch").mkdir()
-    for name, text in {"squeue": SQUEUE, "scontrol": "#!/bin/sh\necho 'KillWait = 30 sec'\n"}.items():
-        (tmp_path / name).write_text(text)
-        (tmp_path / name).chmod(0o755)
+    (tmp_path / "scontrol").write_text(SCONTROL)
+    (tmp_path / "scontrol").chmod(0o755)
+    (tmp_path / "config").write_text("KillWait = 30 sec\nPreemptMode = OFF\n")
+    write_record(tmp_path, 600)
     environment = cluster.environment | {
         "PATH": f"{tmp_path}:{BINARY.parent}:{os.environ['PATH']}",
         "HANDOFF_SCRATCH": str(tmp_path / "scratch"),
@@ -35,15 +54,17 @@ def start_allocation(start_cluster, tmp_path):
     }
     processes = []
 
-    def start(*prefix, worker_options=()):
+    def start(*prefix, worker_options=(), min_limit_seconds=400):
         """Returns the process and the directory of its worker."""
         job_id = str(7 + len(processes))
         command = [*prefix, "bash", REPOSITORY / "packaging/slurm/handoff-worker.sbatch", "--listen", "127.0.0.1:0"]
         command += worker_options
         job_environment = environment | {"SLURM_JOB_ID": job_id}
         processes.append(subprocess.Popen(command, env=job_environment, stdout=subprocess.PIPE, start_new_session=True))
-        options = dict(re.findall(r"(--\S+) (\S+)", processes[-1].stdout.readline().decode()))
-        assert int(options["--time-limit"][:-1]) > 400, "the end time is that of this element of the array"
+        options = dict(re.findall(r"(--\S+) ([^-\s]\S*)", processes[-1].stdout.readline().decode()))
+        assert int(options["--time-limit"][:-1]) > min_limit_seconds, (
+            "the end time is that of this element of the array"
+        )
         cluster.wait_for_workers([f"node-{job_id}"])
         return processes[-1], Path(options["--directory"])
 
@@ -69,10 +90,69 @@ def test_next_allocation_removes_only_the_directory_of_a_crashed_one(start_alloc
 def test_worker_of_an_unlimited_allocation_has_a_time_limit(start_allocation, tmp_path):
     """Only with one does an idle worker keep its replicas throughout an outage of the scheduler."""
     _, start = start_allocation
-    (tmp_path / "squeue").write_text("#!/bin/sh\necho UNLIMITED\n")
+    write_record(tmp_path, 365 * 86400, "TimeLimit=UNLIMITED")
     allocation, _ = start()
-    worker_id = int(Path(f"/proc/{allocation.pid}/task/{allocation.pid}/children").read_text())
+    worker_id = find_worker_id(allocation)
     assert f"--time-limit\0{3650 * 86400}s\0" in Path(f"/proc/{worker_id}/cmdline").read_text()
+
+
+def test_failed_queries_only_delay_the_worker(start_allocation, tmp_path):
+    _, start = start_allocation
+    (tmp_path / "failures").write_text("1\n2\n")
+    start()
+    assert (tmp_path / "failures").read_text() == ""
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_mib"),
+    [
+        ("Mem=900 MinMemoryNode=0", 900),
+        ("Mem=0 MinMemoryNode=1.50G", 1536),
+        ("Mem=0 MinMemoryCPU=100M", 200),
+        ("Mem=0 GRES=gpu:a:2(IDX:0,2),gpu:1(IDX:1),nic(CNT:4) MinMemoryNode=0 MemPerTres=gres:gpu:300", 900),
+    ],
+)
+def test_memory_is_the_allocated_or_else_the_requested_one(start_allocation, tmp_path, fields, expected_mib):
+    cluster, start = start_allocation
+    write_record(tmp_path, 600, fields)
+    start("env", "-u", "CUDA_VISIBLE_DEVICES", "SLURM_MEM_PER_NODE=7", "SLURM_CPUS_ON_NODE=2")
+    assert cluster.get_json("workers")[0]["memory_bytes"] == expected_mib << 20
+
+
+def test_suspension_past_the_first_time_limit_loses_no_output(start_allocation, tmp_path):
+    cluster, start = start_allocation
+    (tmp_path / "config").write_text("KillWait = 2 sec\n")
+    write_record(tmp_path, 24)  # The worker is to exit 15 s earlier.
+    first_limit_time = time.monotonic() + 9
+    allocation, _ = start(min_limit_seconds=0)
+    task = {"name": "t", "command": "echo saved > out/x", "outputs": ["x"], "results": ["x"]}
+    job_id = cluster.submit([task])
+    cluster.wait_for_task(job_id, "t", "finished")
+    os.killpg(allocation.pid, signal.SIGSTOP)
+    time.sleep(max(0, first_limit_time + 1 - time.monotonic()))
+    write_record(tmp_path, 600)
+    os.killpg(allocation.pid, signal.SIGCONT)
+    cluster.run("collect", job_id, "--results", tmp_path / "results")
+    assert (tmp_path / "results/t/x").read_text() == "saved\n"
+    assert cluster.get_status(job_id)["attempt_count"] == 1
+
+    write_record(tmp_path, 0)  # The end also moves closer.
+    os.killpg(allocation.pid, signal.SIGCONT)
+    allocation.wait(TIMEOUT_SECONDS)
+    assert list((tmp_path / "scratch").iterdir()) == []
+
+
+@pytest.mark.parametrize("uses_option", [False, True])
+def test_worker_gets_the_storage_file(start_allocation, tmp_path, uses_option):
+    _, start = start_allocation
+    path = tmp_path / "storage.toml"
+    path.write_text('[s3.bucket]\nendpoint = "http://127.0.0.1:1"\n')
+    allocation, _ = (
+        start(worker_options=["--storage", path]) if uses_option else start("env", f"HANDOFF_STORAGE={path}")
+    )
+    worker = Path(f"/proc/{find_worker_id(allocation)}")
+    expected = f"--storage\0{path}\0" if uses_option else f"HANDOFF_STORAGE={path}\0"
+    assert expected in (worker / ("cmdline" if uses_option else "environ")).read_text()
 
 
 def test_worker_options_override_the_allocation(start_allocation):
@@ -114,7 +194,7 @@ def test_files_behind_a_mount_survive_the_cleanup(start_allocation, tmp_path):
     command = f"mkdir reads; mount --bind {tmp_path}/data reads; touch scratch {tmp_path}/started; sleep 600"
     job_id = cluster.submit([{"name": "t", "command": command}])
     wait_until((tmp_path / "started").exists)
-    os.kill(int(Path(f"/proc/{allocation.pid}/task/{allocation.pid}/children").read_text()), signal.SIGKILL)
+    os.kill(find_worker_id(allocation), signal.SIGKILL)
     allocation.wait(TIMEOUT_SECONDS)
     cluster.run("cancel", job_id)
     assert (tmp_path / "data/reads.fq").read_text() == "ACGT"

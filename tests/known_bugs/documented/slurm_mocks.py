@@ -13,9 +13,8 @@ def create_slurm_environment(cluster):
     scratch.mkdir()
     programs.mkdir()
     (programs / "handoff").symlink_to(BINARY)
-    for name, output in (("squeue", "UNLIMITED"), ("scontrol", "KillWait = 10 sec")):
-        (programs / name).write_text(f"#!/bin/sh\necho {output}\n")
-        (programs / name).chmod(0o755)
+    (programs / "scontrol").write_text("#!/bin/sh\necho 'KillWait = 10 sec\n JobState=RUNNING TimeLimit=UNLIMITED'\n")
+    (programs / "scontrol").chmod(0o755)
     variables = {
         "SLURMD_NODENAME": "node",
         "SLURM_JOB_ID": "1",
