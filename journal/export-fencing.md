@@ -40,6 +40,13 @@ any name. NFS itself was not tested.
 Journaling the upload ids in the scheduler would save the intent and two listings within one job. It was not built: the next job, perhaps on
 another cluster, needs the intents anyway.
 
+## Uploads that no intent names
+
+An upload starts before the intent that names it. In a job with 120 results and five killed or paused workers, 2 to 7 uploads were left
+after the job had finished, and 7 to 15 with a proxy that also lost replies. So an export ends by listing the uploads of each of its keys. If
+it finds any, it waits for one lease and aborts them, unless a successor has appeared. That costs an eleventh request per small result,
+and left none in the same four runs. Writing the marker first would show a dead predecessor with one request per task, but not a lost reply.
+
 ## Receipts
 
 A resume needs the receipt of every task. `storage_bench export-many` wrote 100,000 results as 32 workers, and

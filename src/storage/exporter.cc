@@ -32,6 +32,7 @@ class ExportProcedure {
     *record.mutable_receipt() = make_receipt(versions);
     HANDOFF_RETURN_IF_ERROR(write_record(&record));
     remove_records(context_.storage, context_.results_url, obsolete_ids).IgnoreError();
+    staged_export_->abort_orphaned_uploads().IgnoreError();
     return record.receipt();
   }
 

@@ -1,8 +1,10 @@
 // An export to an s3:// URL. Every object is a multipart upload, so the abort of those uploads is the fence.
+#include "base/sleep.h"
 #include "storage/archive_index.h"
 #include "storage/deadline_scope.h"
 #include "storage/parallel_calls.h"
 #include "storage/result_version.h"
+#include "storage/s3_listing.h"
 #include "storage/s3_metadata.h"
 #include "storage/s3_upload.h"
 #include "storage/staged_export.h"
@@ -65,6 +67,22 @@ class S3Export final : public StagedExport {
     for (const pb::ExportResults::Result& result : context_.order.results())
       versions.push_back(compute_version(entries, result.path()));
     return versions;
+  }
+
+  absl::Status abort_orphaned_uploads() override {
+    std::vector<std::vector<ListedUpload>> listings(objects_.size());
+    HANDOFF_RETURN_IF_ERROR(run_until_error(objects_.size(), kSmallRequestConcurrency, [&](size_t index) {
+      HANDOFF_ASSIGN_OR_RETURN(listings[index], list_uploads(client_, get_url(objects_[index].path)));
+      return absl::OkStatus();
+    }));
+    std::vector<ListedUpload> uploads;
+    for (const std::vector<ListedUpload>& listing : listings)
+      uploads.insert(uploads.end(), listing.begin(), listing.end());
+    if (uploads.empty()) return absl::OkStatus();
+    // They may be those of a successor that is about to write its intent. A slower one fails, and is ordered again.
+    sleep_unless_stopped(CancellationScope::get_token(), context_.lease_us);
+    HANDOFF_RETURN_IF_ERROR(context_.check_fence().status());
+    return abort_uploads(client_, uploads);
   }
 
  private:

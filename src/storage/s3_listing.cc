@@ -56,23 +56,34 @@ absl::StatusOr<S3Page> request_page(S3Client& client, std::string_view prefix_ur
   return page;
 }
 
-absl::Status abort_listed_uploads(S3Client& client, std::string_view url) {
+absl::StatusOr<std::vector<ListedUpload>> list_uploads(S3Client& client, std::string_view url) {
+  std::vector<ListedUpload> uploads;
   HANDOFF_ASSIGN_OR_RETURN(const Url prefix, parse_url(url));
   S3Request request{
       .url = std::string(url), .is_for_bucket = true, .query = {{"prefix", prefix.path}, {"uploads", ""}}};
   for (bool is_truncated = true; is_truncated;) {
     HANDOFF_ASSIGN_OR_RETURN(const XmlElement listing, client.request_xml(request));
-    HANDOFF_RETURN_IF_ERROR(run_until_error(listing.children.size(), kSmallRequestConcurrency, [&](size_t index) {
-      const XmlElement& upload = listing.children[index];
+    for (const XmlElement& upload : listing.children) {
       const std::string_view key = upload.get_text("Key");
-      if (url.ends_with('/') ? !key.starts_with(prefix.path) : key != prefix.path) return absl::OkStatus();
-      return abort_upload(client, fmt::format("s3://{}/{}", prefix.authority, key), upload.get_text("UploadId"));
-    }));
+      if (key.empty() || (url.ends_with('/') ? !key.starts_with(prefix.path) : key != prefix.path)) continue;
+      uploads.push_back({fmt::format("s3://{}/{}", prefix.authority, key), std::string(upload.get_text("UploadId"))});
+    }
     is_truncated = listing.get_text("IsTruncated") == "true";
     request.query["key-marker"] = listing.get_text("NextKeyMarker");
     request.query["upload-id-marker"] = listing.get_text("NextUploadIdMarker");
   }
-  return absl::OkStatus();
+  return uploads;
+}
+
+absl::Status abort_uploads(S3Client& client, std::span<const ListedUpload> uploads) {
+  return run_until_error(uploads.size(), kSmallRequestConcurrency, [&](size_t index) {
+    return abort_upload(client, uploads[index].url, uploads[index].upload_id);
+  });
+}
+
+absl::Status abort_listed_uploads(S3Client& client, std::string_view url) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ListedUpload> uploads, list_uploads(client, url));
+  return abort_uploads(client, uploads);
 }
 
 }  // namespace handoff

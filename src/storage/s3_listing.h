@@ -14,8 +14,16 @@ struct S3Page {
 absl::StatusOr<S3Page> request_page(S3Client& client, std::string_view prefix_url,
                                     std::map<std::string, std::string> query);
 
-// Aborts the incomplete uploads of the key of `url`, or of all keys below it if it ends with a slash. MinIO finds none
+struct ListedUpload {
+  std::string url;
+  std::string upload_id;
+};
+
+// Returns the incomplete uploads of the key of `url`, or of all keys below it if it ends with a slash. MinIO finds none
 // of the latter.
+absl::StatusOr<std::vector<ListedUpload>> list_uploads(S3Client& client, std::string_view url);
+absl::Status abort_uploads(S3Client& client, std::span<const ListedUpload> uploads);
+// Aborts what list_uploads returns.
 absl::Status abort_listed_uploads(S3Client& client, std::string_view url);
 
 }  // namespace handoff

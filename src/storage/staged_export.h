@@ -36,6 +36,9 @@ class StagedExport {
   virtual absl::Status write_contents() = 0;
   // Moves aside what occupies the paths, makes the results visible and durable, and returns their versions.
   virtual absl::StatusOr<std::vector<std::string>> publish_results() = 0;
+  // Aborts the uploads to the same paths that no intent names: their worker has died before it wrote its intent, or the
+  // reply with their id was lost. Requires that publish_results has succeeded.
+  virtual absl::Status abort_orphaned_uploads() { return absl::OkStatus(); }
 };
 
 // `context` must outlive the result.

@@ -72,6 +72,15 @@ def test_export_names_each_failure_and_continues_after_it(
     assert bucket.list_incomplete_uploads() == []
 
 
+def test_export_aborts_an_upload_whose_id_was_lost(bucket: Bucket, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(scheduler_arguments=["--lease", "1s"])
+    fault = Fault("lose_reply", r"^POST .*/a/x\?uploads", count=1)
+    bucket.proxy.faults = [fault]
+    cluster.run("run", cluster.write_job([make_task("a", "echo a > out/x")]), "--results", bucket.url)
+    assert fault.hit_count == 1
+    assert bucket.list_incomplete_uploads() == []
+
+
 def test_write_that_lands_after_the_end_of_the_job_is_deleted(
     bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

@@ -176,7 +176,7 @@ TEST_P(ExportRequestTest, CountsTheRequestsOfExportsAndOfAResume) {
     ASSERT_OK(exporter.export_results(make_order(source), std::array{make_file("bytes").get()}, lease_us_));
     results.push_back({source.task_name + "/out"});
   }
-  EXPECT_EQ(take_requests().size(), 10 * kTaskCount + 2);
+  EXPECT_EQ(take_requests().size(), 11 * kTaskCount + 2);
   const std::vector<pb::ExportReceipt> receipts = get_value(get_location().read_receipts());
   // The listings of the markers and of the bundles, one bundle, and the receipts that it lacks.
   EXPECT_EQ(take_requests().size(), 2 + 1 + 3);
