@@ -241,7 +241,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-input-copy-takes-space-of-hint](bug-input-copy-takes-space-of-hint.md) | A copy of an input took the space of a disk hint |
 | [bug-input-list-has-encoded-values](bug-input-list-has-encoded-values.md) | `HANDOFF_INPUTS` had encoded or hashed values for `[files]` |
 | [bug-job-exceeds-exec-limits](bug-job-exceeds-exec-limits.md) | Jobs that the kernel cannot execute were accepted |
-| [bug-job-waits-for-copy-of-result](bug-job-waits-for-copy-of-result.md) | A job that fits one disk waits without end for the second copy of a result (open) |
+| [bug-job-waits-for-copy-of-result](bug-job-waits-for-copy-of-result.md) | A job that fits one disk waits without end for the second copy of a result |
 | [bug-jobs-that-fit-deadlock](bug-jobs-that-fit-deadlock.md) | Two jobs that each fit the disk deadlock, and one fails for space (open) |
 | [bug-join-of-sheets](bug-join-of-sheets.md) | The join depended on the order of `tables`, and empty keys matched |
 | [bug-large-assignments-close-connection](bug-large-assignments-close-connection.md) | Large assignments made the scheduler close a worker's connection in a loop |
@@ -265,7 +265,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-misspelled-excluded-value](bug-misspelled-excluded-value.md) | `status!=faild` only warned |
 | [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
 | [bug-named-result-makes-resume-quadratic](bug-named-result-makes-resume-quadratic.md) | A resume took quadratic time if every task named a result |
-| [bug-never-output-has-one-copy](bug-never-output-has-one-copy.md) | On full disks, the fault of one worker destroys a `never` output (open) |
+| [bug-never-output-has-one-copy](bug-never-output-has-one-copy.md) | On full disks, the fault of one worker destroys a `never` output |
 | [bug-octal-job-id](bug-octal-job-id.md) | `cancel 010` cancelled job 8 |
 | [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
 | [bug-omitted-worker-is-awaited](bug-omitted-worker-is-awaited.md) | A job waits for a worker that `cluster start` has left out |
@@ -310,7 +310,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-restart-forgets-disk-need](bug-restart-forgets-disk-need.md) | A restart forgot the disk need of a task (K32) |
 | [bug-restored-directory-runs-job-twice](bug-restored-directory-runs-job-twice.md) | A resume in a restored results directory ran a live job again |
 | [bug-restored-scheduler-runs-job-twice](bug-restored-scheduler-runs-job-twice.md) | After a restore of the scheduler, a resume ran a live job a second time |
-| [bug-result-causes-mirroring](bug-result-causes-mirroring.md) | An uncollected result makes a job mirror although its tasks fit (open) |
+| [bug-result-causes-mirroring](bug-result-causes-mirroring.md) | An uncollected result makes a job mirror although its tasks fit |
 | [bug-result-of-replaced-ancestor](bug-result-of-replaced-ancestor.md) | Results of two versions met after a concurrent job or a move, and current ones were recomputed |
 | [bug-results-in-uploaded-directory](bug-results-in-uploaded-directory.md) | A job whose `[files]` directory contained its results directory always failed |
 | [bug-resume-attaches-to-stopped-job](bug-resume-attaches-to-stopped-job.md) | A resume attached to a job that an incomplete submit had stopped, and failed |
@@ -335,7 +335,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-sanitizer-file-exceeds-disk-hint](bug-sanitizer-file-exceeds-disk-hint.md) | A sanitizer's temporary file exceeded a task's disk hint |
 | [bug-saved-output-differs](bug-saved-output-differs.md) | The saved output was not what the task had left |
 | [bug-scan-counts-idle-sandboxes](bug-scan-counts-idle-sandboxes.md) | The disk scan counted idle sandboxes as orphans |
-| [bug-scancel-deletes-last-copy](bug-scancel-deletes-last-copy.md) | The Slurm script deletes last copies when its allocation ends (open) |
+| [bug-scancel-deletes-last-copy](bug-scancel-deletes-last-copy.md) | The Slurm script deletes last copies when its allocation ends |
 | [bug-second-takeover-deletes-replica](bug-second-takeover-deletes-replica.md) | A worker that missed two takeovers deleted a needed replica |
 | [bug-secret-change-misses-copies](bug-secret-change-misses-copies.md) | A new secret did not reach every holder of the old one |
 | [bug-sheet-header-is-guessed](bug-sheet-header-is-guessed.md) | The sheet reader took the best-scoring header and separator |
@@ -360,7 +360,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-start-on-full-disk](bug-start-on-full-disk.md) | A worker that started on a full file system counted as small |
 | [bug-stopped-job-blocks-upload](bug-stopped-job-blocks-upload.md) | The upload of a new job waited beside a stopped job |
 | [bug-stopped-job-drops-result](bug-stopped-job-drops-result.md) | A stopped job deleted its uncollected results when their holder restarted |
-| [bug-stopped-job-fails-reader](bug-stopped-job-fails-reader.md) | A stopped job reports the reader of a lost result as failed (open) |
+| [bug-stopped-job-fails-reader](bug-stopped-job-fails-reader.md) | A stopped job reports the reader of a lost result as failed |
 | [bug-stuck-cleanup-blocks-job](bug-stuck-cleanup-blocks-job.md) | A worker that stayed `connecting` blocked its jobs |
 | [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
 | [bug-submit-waits-after-failover](bug-submit-waits-after-failover.md) | After a failover, a silent worker delayed a submit by 1.2 leases |
@@ -395,7 +395,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-uncollected-result-blocks-stall](bug-uncollected-result-blocks-stall.md) | An uncollected result blocked a job that fits |
 | [bug-undeletable-sandbox](bug-undeletable-sandbox.md) | One undeletable sandbox blocked its worker |
 | [bug-uneven-outputs-fail-job](bug-uneven-outputs-fail-job.md) | A job that fits fails if the outputs of its tasks differ greatly in size (open) |
-| [bug-unexamined-seeds](bug-unexamined-seeds.md) | Failing seeds of the release's last simulator run (open) |
+| [bug-unexamined-seeds](bug-unexamined-seeds.md) | Failing seeds of the release's last simulator run |
 | [bug-unexplained-unfinished-runs](bug-unexplained-unfinished-runs.md) | Three runs that had not finished, without a known cause |
 | [bug-unkillable-process](bug-unkillable-process.md) | An attempt never ended while a process could not be killed |
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |

@@ -21,3 +21,5 @@
   ports, the error comes only after each has timed out.
 - **Rejected on paper:** Holding the job whose results cannot be delivered. A hold expires, its outputs may be evicted, and a takeover
   during the holder's exclusion would see no replica, so each could lose an irreplaceable result.
+
+**Since then.** The rule for [stalls per job](stalls-per-job.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

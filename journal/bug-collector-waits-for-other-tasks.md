@@ -23,3 +23,5 @@ fit no worker too. A test of the producer alone would let the collector wait wit
 
 **Also open.** A tester (a model) found `collector_waits_for_excluded_never_input`. `is_rerun_blocked` tests whether each task of the rerun fits a
 worker, but not whether a lost input can be recomputed. No fix was tried.
+
+**Since then.** The rule for [stalls per job](stalls-per-job.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

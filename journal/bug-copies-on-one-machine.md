@@ -25,3 +25,5 @@
 - **Tests:** `InputFileKeepsACopyOnASecondMachine`, `InputFileGetsCopyOnSecondMachineThatIsOverHalfFull`,
   `ThirdCopiesLeaveSpaceForATask`, `ThirdCopyTest`. No test covers the return after 30 leases.
 - **Cost:** One more transfer for such an object, and another after each eviction.
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

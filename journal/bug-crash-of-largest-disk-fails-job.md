@@ -35,3 +35,5 @@ job that needs it by ten minutes. The test is `SmallPeerTest.JobKeepsBothCopiesO
 |---|---|---|
 | `scheduler_restart_ends_wait_for_disk` | `lost_disk_timeouts_us` is only in memory | The time of each loss in the journal. Without it, every restart would wait ten minutes for workers that were lost long ago |
 | `crash_of_equal_disk_fails_job` | The wait compares only the largest disks, and the job needs their sum | A wait in `resolve_shortage` for the sum. It would delay the failure of every oversized job after any crash |
+
+**Since then.** The rule for [stalls per job](stalls-per-job.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

@@ -1,4 +1,4 @@
-# A job that fits one disk waits without end for the second copy of a result (open)
+# A job that fits one disk waits without end for the second copy of a result
 
 - **Found by:** The simulator, in seed 1401401875 with `--hold --minimal-disks`, which a model ran.
 - **Symptom:** A task with `rerun = "never"` stays `saving` with 22.3 KiB of results on two full disks. The rest of the job needs
@@ -11,3 +11,5 @@
 - **Rejected on paper:** Requiring an attached collector. It may leave before it has the result, and the step applies to all
   `rerun = "never"` outputs of the job, for good.
 - **Script:** `simulated_job_waits_for_second_copy`.
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

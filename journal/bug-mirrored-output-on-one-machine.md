@@ -15,3 +15,5 @@
   stayed full of inputs whose outputs awaited third copies on that same disk. With such inputs counted towards the margin, third
   copies filled the disk and a task evicted the input. The rule also missed the inputs of rollbacks, and an output that could never
   fit used up every scan. It [lost outputs that 0.4.0 keeps](bug-third-copy-evicts-input.md), and was removed.
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

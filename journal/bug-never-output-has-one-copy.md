@@ -1,4 +1,4 @@
-# On full disks, the fault of one worker destroys a `never` output (open)
+# On full disks, the fault of one worker destroys a `never` output
 
 - **Found by:** The simulator, in 2 of 25,000 seeds of `--hold --minimal-disks`. A model examined them.
 - **Seed 1900314484** (`simulated_rollback_input_has_one_copy`): All consumers of a `never` output have finished, so its second copy is
@@ -17,3 +17,5 @@
 - **Effect:** The consumers fail with an error that names the output. No result is wrong.
 - **Not tried:** Verifying the remaining copy before such an eviction, which covers only the second seed. Keeping both copies would make
   jobs wait that finish today.
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

@@ -24,3 +24,5 @@ A tester (a model) stopped a local cluster of 0.4.0 with a live job, and started
 task then waits for the omitted worker, for at most 10 minutes. The record of 0.4.0 has `location_id` 0, so `has_absent_copy_target` cannot match it
 with `--omitted-location`. No fix was tried: to count every record without a location as omitted would also end the wait for a remote worker,
 and leave an irreplaceable output with one copy. The script is `upgrade_with_fewer_workers_stalls_job`.
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

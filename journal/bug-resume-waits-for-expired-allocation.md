@@ -12,3 +12,5 @@
 - **Unchanged:** An absent worker's list of replicas includes downloads and cache copies, which a restart deletes. Either may have become
   durable without a report, and the opposite guess would run a `never` task twice.
   So a resume adopts an output of which that worker has only a part, waits and fails (`takeover_waits_for_partial_download`).
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

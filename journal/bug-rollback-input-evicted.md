@@ -27,3 +27,5 @@
   `--hold` whose jobs fit.
 - **Rejected:** Evicting after the timeout. It finishes the first job, but trades a wait for a loss in the second.
 - **Unchanged:** Without an open rerun, a job that fits may still give up a `never` output that all its consumers have read.
+
+**Since then.** [Protected objects](protected-objects.md) are never evicted, so a local run fails for space instead. A store ends the wait.

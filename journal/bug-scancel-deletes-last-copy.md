@@ -1,4 +1,4 @@
-# The Slurm script deletes last copies when its allocation ends (open)
+# The Slurm script deletes last copies when its allocation ends
 
 - **Found by:** A review and a tester (models). `tests/known_bugs/documented/scancel_deletes_last_copy.py` shows it.
 - **Symptom:** After `scancel` or at the time limit, the script removes the worker's directory with the last copies that no peer took.
@@ -19,3 +19,5 @@
 | The client | An attached one already collects during the drain. In the script none is attached |
 
 Recomputable outputs run again. For the others, the job reports the loss and names the object.
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

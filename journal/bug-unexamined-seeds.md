@@ -1,4 +1,4 @@
-# Failing seeds of the release's last simulator run (open)
+# Failing seeds of the release's last simulator run
 
 **Found by** 50,000 new seeds in each of six modes on `b52c004`, whose scheduler and worker are those of 0.5.0. A model ran them, and sorted
 the failures by their messages only. No cause was examined, and no fix was tried.
@@ -12,4 +12,6 @@ the failures by their messages only. No cause was examined, and no fix was tried
 | `--unreachable-worker`, 3000400000 | 4 | 3000404198, 3000432352, 3000439541: the job does not end. 3000419713: a task fails without a cause |
 | `--policy hostile`, 3000500000 | 0 | |
 
-**Tests.** `simulated_job_loses_never_output`, `simulated_job_waits_beside_unreachable_worker` and `simulated_exact_fit_waits_for_space`.
+**Outcome.** With [protected objects](protected-objects.md) and [stalls per job](stalls-per-job.md), the 13 seeds that this table names pass. They have new
+histories, so that shows no cause. The mechanisms that their messages name, the eviction of protected copies and mirroring, no longer exist, and the checker now rejects the
+first eviction instead of the later loss. `PinnedScenarioTest` keeps four of them. The waits for a rollback's input remain without a store, and the checker now counts those inputs in the peak.

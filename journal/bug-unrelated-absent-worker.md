@@ -11,3 +11,5 @@
   that it has none would run `rerun = "never"` tasks twice. The wrong guess costs one absence timeout and another resume.
   `tests/known_bugs/documented/resume_waits_for_absent_worker_after_restart.py` shows it. A fix must journal each copy of such an output before its
   download starts, which was not tried. Journaling only the worker's `--disk-limit` would satisfy the script, and miss every other case.
+
+**Since then.** The rule for [protected objects](protected-objects.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

@@ -12,3 +12,5 @@
   promise 3 in 11 of 4,000 seeds with minimal disks, and in pinned scenarios. It traded a wait for redundancy, and was undone.
 - **What is left to try:** Admit the job's first open task past the pool while the other jobs keep the space that they have booked, and
   mirror only once a search on the idle workers has failed.
+
+**Since then.** The rule for [stalls per job](stalls-per-job.md) has replaced this mechanism. Tests of that rule have replaced the scripts that this entry names.

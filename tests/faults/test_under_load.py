@@ -8,7 +8,7 @@ from harness import wait_until
 from workload import generate_workload
 
 
-@pytest.mark.parametrize(("method", "worker_count"), [("command", 4), ("signal", 4), ("signal", 5)])
+@pytest.mark.parametrize(("method", "worker_count"), [("command", 5), ("signal", 4), ("signal", 5)])
 def test_drain_repeats_no_task(cluster, method, worker_count):
     names = [f"worker-{index}" for index in range(worker_count)]
     for name in names:

@@ -10,7 +10,7 @@ from scenario import holds_within, run_scenario, wait_until
 
 
 def show_bug(cluster):
-    cluster.start_scheduler("--lease=1s")
+    cluster.start_scheduler("--protect=none", "--lease=1s")
     cluster.start_worker("--disk-limit", "90MB")
     job_id = cluster.submit(make_job(cluster.directory, is_split_random=False))
     wait_until((cluster.directory / "replica-was-deleted").exists)

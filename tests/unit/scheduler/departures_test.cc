@@ -239,6 +239,23 @@ TEST_F(DeparturesTest, TakeoverRunsTheProducerOfAnOutputThatTheAbsentWorkerLacks
   EXPECT_EQ(query_status(3).job_status().adopted_task_count(), 0);
 }
 
+TEST_F(DeparturesTest, TakeoverDoesNotWaitForAnAbsentWorkerWithAPartialDownload) {
+  hold_job();
+  connect_worker(3);
+  responsive_worker_ids_.insert(3);
+  request_own_drain(1);  // Worker 3 starts to download the output, and never finishes.
+  pb::WorkerMessage message;
+  message.mutable_drain_request()->set_was_signaled(true);
+  send_message(3, message);
+  message.mutable_worker_exited()->set_worker_id(3);
+  message.mutable_worker_exited()->set_incarnation(1);
+  scheduler_->handle_disconnect(3);
+  send_message(3, message);
+  send_replica_lost(1, {1, 0, 1});
+  replace_first_worker(2);
+  EXPECT_EQ(resume_job(), 0);
+}
+
 class UnrelatedAbsenceTest : public DeparturesTest {
  protected:
   // Worker 9 becomes absent before the first job.

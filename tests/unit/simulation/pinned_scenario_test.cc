@@ -22,9 +22,11 @@ void expect_no_violation(uint64_t seed, std::optional<Focus> focus, bool holds_j
     const SimulationResult result = run_simulation(scenario);
     EXPECT_EQ(result.violation, "");
     if (focus != Focus::kRedundancy) continue;
-    // The checker excuses such an error of a job whose reordered tasks exceed the disks.
+    // All faults hit one worker, so no input file and no output of rerun=never may be lost.
+    const auto is_loss =
+        testing::ContainsRegex("replica_count=0(, and the client| and (its producer has|was uploaded))");
     for (const pb::JobStatus& status : result.job_statuses)
-      EXPECT_THAT(status.errors(), testing::Each(testing::Not(testing::HasSubstr("replica_count=0"))));
+      EXPECT_THAT(status.errors(), testing::Each(testing::Not(is_loss)));
   }
 }
 
