@@ -62,6 +62,9 @@ The simulator ran `bench/generate_workload.py compute --workers 8 --scale 2 --si
 These runs had the stall steps of 0.5.0. With the four steps that replaced them, the second row took 169 s, and the last two 718 s and 2,417 s.
 A job that exceeds its disks finishes, but slowly: only a stall spills, and a stall starts one task at a time.
 
+On real processes, `run --local 2` with one tiny result per task took 0.12 s for 100 tasks and 2.9 s for 10,000 with a collector, and 0.20 s and 22 s
+with a `file://` results URL. Those are single runs on a machine with a load of about 90 on 32 cores. The tasks had long finished while the exports went on.
+
 ## What failed
 
 - 17 of the first 600 simulated seeds with minimal disks never ended. A result of `rerun = "never"` had lost its last replica while
@@ -70,6 +73,8 @@ A job that exceeds its disks finishes, but slowly: only a stall spills, and a st
 - A job that was cancelled after the loss of an exporting worker left that worker's multipart uploads until the next submit. The end of such a job now
   journals its results URL like a prefix.
 - In a stopped job, a result waited without end for a lost result of the same task, which nothing would recompute. It is now exported alone.
+- With `hold_on_failure`, a task with `rerun = "never"` stayed `saving` for good if its readers had failed and its only copy was lost before it was
+  protected. It now counts as saved, and a takeover runs it again.
 
 ## Can the simulator's checks fail?
 

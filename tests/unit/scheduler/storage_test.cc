@@ -95,6 +95,22 @@ TEST_F(StorageTest, RetriesRefusedCopyAtAnotherUrlAndShowsTheCause) {
   EXPECT_EQ(status.bytes_in_store(), 100U);
 }
 
+TEST_F(StorageTest, JobIsHeldAfterTheLossOfAnUnsavedOutputThatOnlyATakeoverWouldRead) {
+  connect_worker(1, 2);
+  submit_with_storage(R"({"hold_on_failure":60}
+{"name":"first","command":"true","outputs":["x"],"rerun":"never","disk":1000}
+{"name":"bad","command":"false","outputs":["x"],"retries":0,"disk":1000}
+{"name":"reader","command":"true","inputs":["first/x","bad/x"]})",
+                      /*exports_results=*/false);
+  send_attempt_succeeded(1, {1, 0, 1}, {100});
+  send_attempt_finished(1, {1, 1, 1}, pb::OUTCOME_FAILED);
+  const pb::StoreCopy copy = wait_for_copy();
+  send_replica_lost(1, {1, 0, 1});
+  answer_order(copy.order_id(), Answer::FAILURE_REPLICA);
+  advance_time(kSecond);
+  EXPECT_EQ(query_status(1).job_status().state(), "held");
+}
+
 TEST_F(StorageTest, ExportAfterRestartHasHigherSequence) {
   const pb::ExportResults first = commit_result();
   EXPECT_EQ(first.epoch(), 7U);
