@@ -140,6 +140,8 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
     return details->add_explanation("its rerun waits until the workers have reported after the scheduler's restart");
   }
   std::string reason = job.tasks[task].is_ready ? describe_unfit_task(core, job, task) : "";
+  if (row.state != TaskState::kAssigned && job.is_waiting_for_protection(task))
+    reason = core.describe_protection_wait(job);
   if (reason.empty()) reason = policy.explain_task(job, task);
   if (!reason.empty()) details->add_explanation(reason);
 }

@@ -104,7 +104,9 @@ Booking get_due_booking(const Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (!entry.is_needed() && job.is_never_output(object) && !entry.holders.empty() && !job.is_in_store(object))
     return Booking::kKept;
-  if (entry.reference_count == 0 && (entry.hold_count == 0 || job.can_recompute(object))) return Booking::kNone;
+  if (entry.reference_count == 0 &&
+      (entry.hold_count == 0 || job.can_recompute(object) || job.totals.mirrors_outputs()))
+    return Booking::kNone;
   if (job.is_stored_durably(object)) return Booking::kNone;  // Its replicas yield their space to anything else.
   if (!entry.holders.empty()) return Booking::kStored;
   return job.is_upload(job.graph->get_producer(object)) ? Booking::kAwaitedUpload : Booking::kNone;
@@ -192,7 +194,8 @@ void derive_release_ranks(Job& job) {
       // An exported result needs no space between its consumers, which can download it.
       const bool is_exported = job.exports_results() && job.graph->is_result(output) && job.can_recompute_outputs(task);
       for (const TaskIndex consumer : is_exported ? std::span<const TaskIndex>() : job.graph->get_consumers(output)) {
-        const bool is_held = !job.can_recompute_outputs(task) && job.can_rerun(consumer);
+        const bool is_held =
+            !job.can_recompute_outputs(task) && job.can_rerun(consumer) && !job.totals.mirrors_outputs();
         rank = std::max(rank, is_held ? component_ends[job.tasks[consumer].component] : job.get_rank(consumer));
       }
       job.objects[output].release_rank = rank;
@@ -302,6 +305,7 @@ int64_t estimate_single_copy_peak(const Job& job) {
 void inherit_mirroring(State& state, Job& job) {
   book_job(state, job, -1);
   state.change_totals(job).set_mirrors_outputs(true);
+  derive_release_ranks(job);
   build_profile(job);
   book_job(state, job, 1);
 }

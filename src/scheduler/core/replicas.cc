@@ -157,7 +157,8 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
     case DeleteReason::kUnneeded:
       return !state.is_in_grace_period() && !entry.is_needed();
     case DeleteReason::kEvicted: {
-      const bool is_irreplaceable = entry.is_needed() && !job.can_recompute(object);
+      const bool is_irreplaceable =
+          !job.can_recompute(object) && (job.totals.mirrors_outputs() ? entry.reference_count > 0 : entry.is_needed());
       const bool is_outdated = row.is_stale && job.can_rerun(producer);
       size_t required_count = (entry.reference_count > 0 || is_irreplaceable) && !is_outdated ? 1 : 0;
       // A second copy may go only if it shares its address with the first, as after the exchange of a disk.

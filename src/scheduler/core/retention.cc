@@ -39,17 +39,27 @@ bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) 
   return false;
 }
 
-// A job that release 0.5.0 or an earlier one has made mirror may have deleted what its reruns would read. So an input
-// stays until the outputs that were made from it are protected.
+// A job that release 0.5.0 or an earlier one has made mirror lacks the space for what its reruns would read. So an
+// input stays only until the referenced outputs that derive from it are protected.
 bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex object) {
-  return job.totals.mirrors_outputs() && std::ranges::any_of(job.graph->get_consumers(object), [&](TaskIndex consumer) {
-           return std::ranges::any_of(job.get_outputs(consumer), [&](ObjectIndex output) {
-             return job.get_row(consumer).has_committed() && job.objects[output].reference_count > 0 &&
-                    !collect_safe_copies(state, job, output)
-                         .get_protection()
-                         .covers(get_target_protection(state, job, output));
-           });
-         });
+  if (!job.totals.mirrors_outputs()) return false;
+  const Protection target = get_required_protection(state, job).limit_to(state.protection.best);
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
+    const ObjectIndex next = stack.back();
+    stack.pop_back();
+    for (const TaskIndex consumer : job.graph->get_consumers(next)) {
+      if (!job.get_row(consumer).has_committed() || !visited_tasks.insert(consumer).second) continue;
+      for (const ObjectIndex output : job.get_outputs(consumer)) {
+        if (job.objects[output].reference_count == 0) {
+          stack.push_back(output);
+        } else if (!collect_safe_copies(state, job, output).get_protection().covers(target)) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -85,7 +95,8 @@ bool requires_protection(const Job& job, ObjectIndex object) {
   if (job.can_recompute(object))
     return job.totals.mirrors_outputs() && entry.reference_count > 0 && !is_replaced_by_rerun(job, object);
   // The client that takes a held job over has the original of an upload.
-  return entry.is_needed() || (job.is_never_output(object) && is_kept_for_takeover(job, object));
+  return (job.totals.mirrors_outputs() ? entry.reference_count > 0 : entry.is_needed()) ||
+         (job.is_never_output(object) && is_kept_for_takeover(job, object));
 }
 
 Protection get_required_protection(const State& state, const Job& job, ObjectIndex object) {
@@ -139,8 +150,8 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
     if (state.may_have_unprocessed_loss()) return false;
     const bool ends_rollbacks = is_pinned_for_rollback(job, object) &&
                                 job.tasks[job.graph->get_producer(object)].rollback_count > kMaxRollbackCount;
-    if (!requires_protection(job, object) && !ends_rollbacks && !is_retained_for_mirror(state, job, object))
-      return true;
+    if (is_retained_for_mirror(state, job, object)) return false;
+    if (!requires_protection(job, object) && !ends_rollbacks) return true;
   }
   const CopySet others = collect_safe_copies(state, job, object, worker.index);
   return others.get_protection().covers(

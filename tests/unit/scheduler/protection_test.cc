@@ -24,9 +24,11 @@ class ProtectionTest : public SchedulerTest {
   }
 
   // Worker 1 completes its downloads. Returns their objects.
-  std::vector<ObjectIndex> complete_downloads() {
+  std::vector<ObjectIndex> complete_downloads() { return complete_downloads(advance_time(kSecond)); }
+
+  std::vector<ObjectIndex> complete_downloads(const std::vector<pb::SchedulerMessage>& orders) {
     std::vector<ObjectIndex> objects;
-    for (const pb::SchedulerMessage& order : advance_time(kSecond)) {
+    for (const pb::SchedulerMessage& order : orders) {
       if (!order.has_fetch()) continue;
       objects.push_back(order.fetch().id().object());
       pb::WorkerMessage message;
@@ -72,6 +74,11 @@ TEST_F(ProtectionTest, JobThatPrecedesEphemeralWorkersWaitsAndSaysWhy) {
   EXPECT_THAT(assigned_attempts_[2], SizeIs(0));
   EXPECT_THAT(query_status(1).job_status().notes(),
               testing::Contains(HasSubstr("wait for a worker without --ephemeral")));
+  pb::ClientRequest request;
+  request.mutable_task()->set_job(1);
+  request.mutable_task()->set_name("acquire");
+  EXPECT_THAT(scheduler_->answer_query(request).task().explanation(),
+              testing::ElementsAre(HasSubstr("wait for a worker without --ephemeral")));
 }
 
 TEST_F(ProtectionTest, JobOfAnEarlierReleaseMayHaveBothCopiesOnEphemeralWorkers) {
@@ -96,6 +103,32 @@ TEST_F(ProtectionTest, JobThatMirroredProtectsEveryReferencedOutput) {
   EXPECT_THAT(complete_downloads(), testing::ElementsAre(0));
   send_attempt_succeeded(2, {1, 1, 1}, {1000});
   EXPECT_THAT(complete_downloads(), testing::ElementsAre(1));
+}
+
+TEST_F(ProtectionTest, JobThatMirroredEvictsAnInputOnlyOnceItsDescendantsAreProtected) {
+  constexpr uint64_t kSizeBytes = kDiskLimitBytes * 6 / 10;
+  const std::string text = fmt::format(
+      R"({{"name":"acquire","command":"true","cpus":2,"outputs":["x"],"rerun":"never","disk":{0}}}
+{{"name":"reduce","command":"true","cpus":2,"inputs":["acquire/x"],"outputs":["x"],"disk":1000}}
+{{"name":"filter","command":"true","cpus":2,"inputs":["reduce/x"],"outputs":["x"],"disk":1000}}
+{{"name":"expand","command":"true","cpus":2,"inputs":["filter/x"],"outputs":["x"],"disk":{0}}})",
+      kSizeBytes);
+  submit_job(compile_json_lines(text).value().graph);
+  restart_with_earlier_job(/*mirrors_outputs=*/true);
+  connect_workers();
+  advance_time(kSecond);
+  send_attempt_succeeded(2, {1, 0, 1}, {kSizeBytes});
+  EXPECT_THAT(complete_downloads(), testing::ElementsAre(0));
+  send_attempt_succeeded(2, {1, 1, 1}, {1000});
+  std::vector<pb::SchedulerMessage> orders = advance_time(kSecond);
+  send_attempt_succeeded(2, {1, 2, 1}, {1000});
+  std::ranges::copy(advance_time(2 * kSecond), std::back_inserter(orders));
+  EXPECT_THAT(assigned_attempts_[2], SizeIs(3));
+  EXPECT_EQ(query_status(1).job_status().bytes_stored() / kSizeBytes, 2);
+
+  complete_downloads(orders);
+  advance_time(60 * kSecond);
+  EXPECT_THAT(assigned_attempts_[2], SizeIs(4));
 }
 
 }  // namespace
