@@ -134,6 +134,27 @@ TEST_P(TransferFailureTest, LongSuspensionOfOneWorkerDoesNotProlongAStall) {
   EXPECT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
 }
 
+TEST_P(TransferFailureTest, NeverOutputIsNotSavedWhileItsOnlyReceiverIsSuspended) {
+  options_.protection_mode = ProtectionMode::kWorker;
+  options_.missing_input_timeout_us = 4 * kSecond;
+  restart_scheduler();
+  responsive_worker_ids_ = {kReceiverId, kHolderId};
+  connect_worker(kHolderId, 2);
+  connect_worker(kReceiverId);
+  submit_job(compile_json_lines(R"({"name":"make","command":"true","cpus":2,"rerun":"never","outputs":["x"]}
+{"name":"read","command":"true","inputs":["make/x"]})")
+                 .value()
+                 .graph);
+  advance_time(kSecond);
+  ASSERT_EQ(assigned_attempts_[kHolderId].size(), 1);
+  finish_first_task(1);
+  for (const TimeUs end = now_ + 3 * get_absence_timeout(options_); now_ < end;) {
+    fail_downloads(kSecond);
+    ASSERT_EQ(query_status(1).job_status().task_counts().finished(), 0) << "now=" << now_;
+  }
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+}
+
 TEST_P(TransferFailureTest, ProgressExcusesStallsButNotCorruption) {
   bytes_per_fetch_ = 1;
   start_job("consistent");
