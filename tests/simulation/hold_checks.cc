@@ -175,8 +175,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
     const ObjectIndex held_object = record.held_objects(index);
     if (held_job.protected_objects.contains(held_object) &&
         !job.graph.get_settings(job.graph.get_producer(record.objects(index))).is_upload)
-      job.protected_objects.insert(record.objects(index));
-    if (held_job.damaged_objects.contains(held_object)) job.damaged_objects.insert(record.objects(index));
+      job.protected_objects[record.objects(index)] = held_job.protected_objects.at(held_object);
     replicas_.rename_object(record.held_job(), record.held_objects(index),
                             held_job.get_content(record.held_objects(index)), {record.job(), record.objects(index), 1});
   }

@@ -91,10 +91,14 @@ struct JobHistory {
   std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
   std::set<TaskIndex> rewritten_tasks;          // Their stored outputs have yielded to their reruns.
   // The irreplaceable objects that have had two copies or a stored one, in this job or in the one that it took over.
-  std::set<ObjectIndex> protected_objects;
+  // Each has the copies of the last turn in which that was so.
+  struct Copies {
+    std::vector<uint32_t> holders;
+    bool has_intact_stored_copy = false;  // False once the scheduler has found that a fault has destroyed it.
+  };
+  std::map<ObjectIndex, Copies> protected_objects;
   std::set<TaskIndex> rejected_tasks;  // A rerun has contradicted a finished task with rerun=never.
   bool has_adopted_never_task = false;
-  std::set<ObjectIndex> damaged_objects;  // The scheduler has found that a fault has destroyed their stored copies.
   bool awaits_larger_disks = false;
   std::set<ObjectIndex> unneeded_unsynced_objects;  // Nothing needed them when their task was saved.
   std::optional<TimeUs> hold_time;

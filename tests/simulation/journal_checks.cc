@@ -361,9 +361,11 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
   if (job.graph.get_settings(producer).is_skipped) return false;
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
-  // The faults of one worker cannot destroy a protected object. check_protection says which objects must become one.
-  return !job.protected_objects.contains(object) || job.damaged_objects.contains(object) ||
-         replicas_.count_affected_workers() >= 2;
+  // Only faults of all of its copies destroy a protected object. check_protection says which objects must become one.
+  const auto entry = job.protected_objects.find(object);
+  if (entry == job.protected_objects.end()) return true;
+  return !entry->second.has_intact_stored_copy &&
+         std::ranges::all_of(entry->second.holders, [&](uint32_t worker) { return replicas_.is_affected(worker); });
 }
 
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {

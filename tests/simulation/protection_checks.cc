@@ -87,12 +87,13 @@ void PromiseChecker::check_protected_delete(uint64_t worker_id, const ObjectId& 
 
 void PromiseChecker::record_protected_objects(JobHistory& job) const {
   for (ObjectIndex object = 0; job.is_live() && object < job.graph.get_object_count(); ++object) {
-    if ((job.is_never_output(object) || job.is_input_file(object)) && !job.protected_objects.contains(object) &&
-        job.journaled.tasks[job.graph.get_producer(object)].has_committed() &&
-        (job.is_in_store(object) ||
-         (get_protection_mode(world_.scenario) != ProtectionMode::kNone &&
-          has_two_workers(replicas_.list_durable_holders(job.journaled.id, object, job.get_content(object))))))
-      job.protected_objects.insert(object);
+    if (!(job.is_never_output(object) || job.is_input_file(object)) ||
+        !job.journaled.tasks[job.graph.get_producer(object)].has_committed())
+      continue;
+    std::vector<uint32_t> holders = replicas_.list_durable_holders(job.journaled.id, object, job.get_content(object));
+    if (job.is_in_store(object) ||
+        (get_protection_mode(world_.scenario) != ProtectionMode::kNone && has_two_workers(holders)))
+      job.protected_objects[object] = {std::move(holders), job.is_in_store(object)};
   }
 }
 

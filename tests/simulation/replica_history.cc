@@ -313,9 +313,12 @@ void ReplicaHistory::record_fault(const Fault& fault) {
   }
 }
 
+bool ReplicaHistory::is_affected(uint32_t worker) const {
+  return workers_[worker].fault_end_time >= 0 || workers_[worker].has_had_corruption;
+}
+
 size_t ReplicaHistory::count_affected_workers() const {
-  return std::ranges::count_if(
-      workers_, [](const WorkerHistory& worker) { return worker.fault_end_time >= 0 || worker.has_had_corruption; });
+  return std::ranges::count_if(world_.workers, [&](const auto& machine) { return is_affected(machine->index); });
 }
 
 bool ReplicaHistory::is_healthy(uint32_t worker, TimeUs time) const {

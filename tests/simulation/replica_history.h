@@ -74,7 +74,8 @@ class ReplicaHistory {
   // Returns the healthy workers that have an intact, listed and durable replica with these bytes.
   std::vector<uint32_t> list_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content,
                                              TimeUs time) const;
-  // The workers that a fault so far could have cost a replica.
+  // Whether a fault so far could have cost the worker a replica.
+  bool is_affected(uint32_t worker) const;
   size_t count_affected_workers() const;
   // When the last fault so far that can delay the worker's cleanup ends.
   TimeUs get_recovery_time(uint32_t worker) const { return workers_[worker].recovery_time; }

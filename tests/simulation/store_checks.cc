@@ -74,12 +74,20 @@ void PromiseChecker::apply_stored_copy_record(const pb::StoredCopyRecord& record
                       record.job(), object);
   };
   const auto check_removal = [&](const std::string& url) {
-    if (world_.object_store.damaged_urls.contains(url)) return static_cast<void>(job.damaged_objects.insert(object));
+    if (world_.object_store.damaged_urls.contains(url)) {
+      if (url == old_url && job.protected_objects.contains(object))
+        job.protected_objects.at(object).has_intact_stored_copy = false;
+      return;
+    }
     // The record that changes or discards the bytes follows in the same batch.
     batch_end_checks_.push_back([=, this, &job, attempt = job.journaled.objects[object].attempt] {
+      if (job.journaled.tasks[job.graph.get_producer(object)].is_stale) return;
+      // Corrupt transfers look like a corrupt copy, but must not cost the last one of an irreplaceable object.
+      const bool is_replaceable = !(job.is_never_output(object) || job.is_input_file(object)) ||
+                                  replicas_.has_listed_copy(job.journaled.id, object, content, /*accepts_cache=*/true);
       SIMULATION_EXPECT(job.journaled.objects[object].attempt != attempt ||
                             !(job.is_needed(object) || must_keep_for_takeover(job, object)) ||
-                            count_faults({FaultKind::kCorruptTransfer}) > 0,
+                            (is_replaceable && count_faults({FaultKind::kCorruptTransfer}) > 0),
                         "promise 3: the scheduler gives up {}, an intact copy of the needed job={} object={}", url,
                         job.journaled.id, object);
     });

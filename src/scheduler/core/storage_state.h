@@ -39,8 +39,8 @@ struct JobStorage {
   absl::btree_map<std::pair<StorageKind, uint32_t>, StorageWrite> writes;  // By object or task.
   absl::btree_set<ObjectIndex> spills;    // They go to the store although they have their copies, to free a disk.
   absl::btree_set<ObjectIndex> restores;  // They have only a stored copy, and may need a replica without a consumer.
-  // The first worker that has found the object's stored copy missing or different.
-  absl::btree_map<ObjectIndex, WorkerIndex> loss_reporters;
+  // The first worker that has found the object's stored copy missing or different, and when it did.
+  absl::btree_map<ObjectIndex, std::pair<WorkerIndex, TimeUs>> loss_reporters;
   std::array<TimeUs, 3> succeeded_at = {};  // The last success of any worker, by StorageKind.
   // By task, until an attempt of it ends in another way than with OUTCOME_STORAGE_UNAVAILABLE.
   absl::btree_map<TaskIndex, StorageFailures> source_outages;

@@ -1,6 +1,7 @@
 #include "scheduler/core/stored_copies.h"
 
 #include "base/utf8.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
 #include "scheduler/core/journal.h"
@@ -80,12 +81,17 @@ uint32_t find_next_use(const Job& job, ObjectIndex object) {
   return rank;
 }
 
-// A worker may lack a mount or have faulty memory. So a second worker must confirm the loss, if there is one.
+// A worker may lack a mount or have faulty memory. So a second worker must confirm the loss, if there is one. All
+// workers may share that fault, so the last copy of what cannot be recomputed is awaited as long as an absent worker.
 bool confirm_loss(State& state, Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  const auto [reporter, is_first] = job.storage.loss_reporters.try_emplace(object, worker.index);
-  if (reporter->second != worker.index) return true;
-  return !copy_to_unfailed_worker(state, job, StorageKind::kDownload, {&object, 1}) && !is_first &&
-         job.objects[object].present_count == 0;
+  const auto [report, is_first] = job.storage.loss_reporters.try_emplace(object, worker.index, state.now);
+  const auto [first_reporter, reported_at] = report->second;
+  const bool is_last_copy = job.objects[object].present_count == 0;
+  const bool is_awaited =
+      is_last_copy && !job.can_recompute(object) && state.now < reported_at + get_absence_timeout(state.options);
+  if (first_reporter != worker.index && !is_awaited) return true;
+  return !copy_to_unfailed_worker(state, job, StorageKind::kDownload, {&object, 1}) && !is_first && is_last_copy &&
+         !is_awaited;
 }
 
 }  // namespace
@@ -258,7 +264,8 @@ void handle_stored_download_failure(State& state, Job& job, WorkerEntry& worker,
                 replace_invalid_utf8(fmt::format("{} {}", get_stored_url(job, object),
                                                  is_corrupt ? "does not have the recorded bytes" : "is missing")));
   // The storage has answered both workers, so their other downloads need not wait.
-  record_storage_success(state, job, StorageKind::kDownload, state.get_worker(job.storage.loss_reporters.at(object)));
+  const WorkerIndex first_reporter = job.storage.loss_reporters.at(object).first;
+  record_storage_success(state, job, StorageKind::kDownload, state.get_worker(first_reporter));
   record_storage_success(state, job, StorageKind::kDownload, worker);
   remove_stored_copy(state, job, object);
 }
