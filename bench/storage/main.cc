@@ -6,9 +6,11 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "storage/export_records.h"
 #include "storage/exporter.h"
 #include "storage/parallel_calls.h"
 #include "storage/result_location.h"
+#include "storage/url.h"
 
 namespace handoff {
 namespace {
@@ -69,6 +71,8 @@ absl::Status run_operation(const std::vector<std::string>& arguments) {
   HANDOFF_ASSIGN_OR_RETURN(StorageConfig config, load_storage_config(""));
   const std::shared_ptr<Storage> storage = make_storage(std::move(config));
   const std::string& url = arguments[1];
+  if (arguments[0].starts_with("export"))
+    HANDOFF_RETURN_IF_ERROR(storage->write_object(get_manifest_url(join_url(url, ""), 1), ""));
   if (arguments[0] == "export-many") return export_many(storage, url, std::stoul(arguments[2]));
   if (arguments[0] == "resume") return time_resume(*storage, url, std::stoul(arguments[2]));
   if (arguments[0] == "download") {

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "storage/progress_timeout.h"
 #include "storage/source_version.h"
+#include "storage/store_marker.h"
 #include "storage/url.h"
 
 namespace handoff {
@@ -27,8 +28,9 @@ absl::Status check_store(const std::string& store_url, const std::function<void(
   if (url.scheme == UrlScheme::kS3 && !has_credentials(config, url.authority)) return absl::OkStatus();
   config.retry_timeout_us = kRetryTimeoutUs;
   const std::string probe_url = join_url(store_url, "probe-" + generate_random_hex(8));
-  const absl::Status status =
-      run_with_progress_timeout(kMountTimeoutUs, [storage = make_storage(std::move(config)), probe_url](const auto&) {
+  const absl::Status status = run_with_progress_timeout(
+      kMountTimeoutUs, [storage = make_storage(std::move(config)), store_url, probe_url](const auto&) {
+        HANDOFF_RETURN_IF_ERROR(create_store_marker(store_url));
         HANDOFF_RETURN_IF_ERROR(storage->write_object(probe_url, "probe"));
         return storage->remove_objects({&probe_url, 1});
       });

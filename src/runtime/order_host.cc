@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/shortage.h"
 #include "storage/result_location.h"
+#include "storage/store_marker.h"
 #include "storage/url.h"
 
 namespace handoff::worker {
@@ -21,6 +22,8 @@ pb::StorageFinished::Failure classify_failure(const absl::Status& status) {
       return pb::StorageFinished::FAILURE_REPLICA;
     case absl::StatusCode::kAborted:
       return pb::StorageFinished::FAILURE_SUPERSEDED;
+    case absl::StatusCode::kInvalidArgument:
+      return pb::StorageFinished::FAILURE_INVALID_KEY;
     default:
       return pb::StorageFinished::FAILURE_REFUSED;
   }
@@ -51,6 +54,7 @@ absl::StatusOr<FileDescriptor> OrderHost::open_source(const ObjectId& id, std::s
 void OrderHost::apply_effect(const StoreCopy& effect) {
   start_order(effect.order, write_threads_, [this, effect]() -> absl::Status {
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_source(effect.id, effect.url));
+    HANDOFF_RETURN_IF_ERROR(check_store_marker(effect.url));
     return storage_->upload_file(effect.url, file.get(), {effect.content.size_bytes, effect.content.checksum});
   });
 }

@@ -55,6 +55,10 @@ absl::Status convert_s3_error(int status_code, const XmlElement& error) {
 
 absl::StatusOr<Url> make_s3_target(const S3Request& request, const std::string& endpoint, const std::string& region) {
   HANDOFF_ASSIGN_OR_RETURN(const Url object, parse_url(request.url));
+  // kInvalidArgument would say that the URL is at fault, which no other worker can then use either.
+  if (!endpoint.empty() && !parse_url(endpoint).value_or(Url()).is_http())
+    return absl::PermissionDeniedError(
+        fmt::format("endpoint={} is not a URL such as https://HOST:PORT", describe_url(endpoint)));
   const std::string aws_host = fmt::format("s3.{}.amazonaws.com{}", region, region.starts_with("cn-") ? ".cn" : "");
   // AWS's wildcard certificate does not cover a bucket name with dots.
   const bool is_in_host = endpoint.empty() && is_host_label(object.authority);
@@ -64,8 +68,6 @@ absl::StatusOr<Url> make_s3_target(const S3Request& request, const std::string& 
   HANDOFF_ASSIGN_OR_RETURN(Url target, parse_url(request.is_for_bucket ? bucket_url
                                                                        : bucket_url + (is_in_host ? "" : "/") +
                                                                              escape_url_text(object.path, "/")));
-  if (!target.is_http())
-    return absl::InvalidArgumentError(fmt::format("endpoint={} is not an HTTP URL", describe_url(endpoint)));
   char separator = '?';
   for (const auto& [name, value] : request.query)
     target.path += fmt::format("{}{}={}", std::exchange(separator, '&'), name, escape_url_text(value));

@@ -33,6 +33,14 @@ absl::StatusOr<std::vector<ExportId>> ExportContext::check_fence() const {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<uint64_t> epochs, list_manifest_epochs(storage, results_url));
   if (!epochs.empty() && epochs.back() > id.epoch)
     return describe_successor(get_manifest_url(results_url, epochs.back()));
+  // A worker without the mount would write to its own disk. And in a location that was deleted, the epochs start again,
+  // so no later submit would fence this export.
+  if (epochs.empty() || epochs.back() != id.epoch) {
+    return make_storage_error(
+        absl::StatusCode::kPermissionDenied, get_manifest_url(results_url, id.epoch),
+        "the submit has written this manifest, but the worker does not see it; check the worker's "
+        "mount or endpoint, or cancel the job if the manifest was deleted");
+  }
   std::erase(ids, id);
   return ids;
 }

@@ -168,7 +168,9 @@ results = ["size"]
     run = cluster.run("run", job, "--results", results)
     assert read_tree(results) == {f"call/{index}/size": f"{10 << 20}\n" for index in range(12)}
     assert "spilled" in run.stderr
-    wait_until(lambda: not list(store.iterdir()), "the store is empty", timeout=30)
+    wait_until(
+        lambda: list(store.rglob("*")) == [store / ".handoff-store"], "the store has only its marker", timeout=30
+    )
 
 
 def test_local_run_leaves_nothing_in_the_store(bucket: Bucket, tmp_path: Path, results: Path) -> None:

@@ -117,6 +117,15 @@ void renew_export(State& state, Job& job, TaskIndex task, bool keeps_results) {
   }
 }
 
+void abandon_export(State& state, Job& job, const StorageOrder& order, const std::string& message) {
+  if (job.is_held()) return;
+  add_job_error(state, job,
+                fmt::format("the results of task {} cannot be exported: {}",
+                            job.graph->get_task_name(get_index(order.key)), replace_invalid_utf8(message)));
+  for (const ObjectIndex result : order.objects) set_delivery(state, job, result, Delivery::kAbandoned);
+  state.worklists.changed_jobs.insert(job.get_id());
+}
+
 void fail_superseded_job(State& state, Job& job, const std::string& message) {
   if (job.is_held()) return;
   add_job_error(state, job,

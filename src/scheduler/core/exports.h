@@ -15,6 +15,8 @@ void finish_export(State& state, Job& job, const StorageOrder& order);
 // Call when `task` commits. An export in progress no longer counts, and all results are exported again unless
 // `keeps_results`. The new receipt has the digests of the ancestors that this attempt has read.
 void renew_export(State& state, Job& job, TaskIndex task, bool keeps_results);
+// Gives up the results of an export that no retry can write. The job fails once its other work is done.
+void abandon_export(State& state, Job& job, const StorageOrder& order, const std::string& message);
 // Ends a job whose export has found that another submit owns the results URL. `message` is the worker's.
 void fail_superseded_job(State& state, Job& job, const std::string& message);
 

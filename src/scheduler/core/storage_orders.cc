@@ -32,7 +32,8 @@ void count_order(State& state, WorkerEntry& worker, const StorageOrder& order, i
   state.activity_count += sign;
   for (const ObjectIndex object : order.objects) {
     const Key key = make_key(get_job_id(order.key), object);
-    if ((worker.storage.read_counts[key] += sign) == 0) worker.storage.read_counts.erase(key);
+    worker.storage.read_counts[key] += sign;
+    if (worker.storage.read_counts[key] == 0) worker.storage.read_counts.erase(key);
   }
   Job* job = state.find_live_job(get_job_id(order.key));
   if (job == nullptr) return;
@@ -243,6 +244,8 @@ void handle_storage_finished(State& state, WorkerEntry& worker, const pb::Storag
     finish_export(state, *job, order);
   } else if (is_latest && message.failure() == pb::StorageFinished::FAILURE_SUPERSEDED) {
     return fail_superseded_job(state, *job, message.message());
+  } else if (is_latest && message.failure() == pb::StorageFinished::FAILURE_INVALID_KEY) {
+    return abandon_export(state, *job, order, message.message());
   }
   if (!is_latest || has_succeeded) return;
   // A replica that was deleted on purpose is no failure of the worker.

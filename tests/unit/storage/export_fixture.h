@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+#include <set>
+
 #include "base/archive.h"
+#include "storage/export_records.h"
 #include "storage/exporter.h"
 #include "storage/result_location.h"
 #include "storage_fixture.h"
@@ -20,7 +24,11 @@ struct ExportCase {
 
 class ExportFixture : public StorageFixture {
  protected:
+  // Also creates the manifest of the order's epoch, as its submit would have.
   pb::ExportResults make_order(const ExportCase& source) const {
+    if (const std::lock_guard lock(mutex_); created_epochs_.emplace(url_, source.epoch).second) {
+      EXPECT_OK(storage_->write_object(get_manifest_url(url_, source.epoch), ""));
+    }
     pb::ExportResults order;
     order.set_results_url(url_);
     order.set_epoch(source.epoch);
@@ -70,6 +78,10 @@ class ExportFixture : public StorageFixture {
   }
 
   TimeUs lease_us_ = 60 * kSecond;
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::set<std::pair<std::string, uint64_t>> created_epochs_;
 };
 
 }  // namespace handoff
