@@ -47,6 +47,16 @@ after the job had finished, and 7 to 15 with a proxy that also lost replies. So 
 it finds any, it waits for one lease and aborts them, unless a successor has appeared. That costs an eleventh request per small result,
 and left none in the same four runs. Writing the marker first would show a dead predecessor with one request per task, but not a lost reply.
 
+## A worker that sees another location
+
+With `file://` results and one of two workers without the mount, a job finished with "8/8 results" while four of them were on that worker's own
+disk: the export had created the missing directories. A `never` output counted as stored in the same way. And after the location was deleted
+during a job, the epochs started again, so the next submit was superseded by the old job's records.
+
+An export already lists the manifests, so it now requires that of its own epoch, with no further request. A store has no manifest. Requiring
+only its directory would miss a store that is the mount point itself, or a node-local `/scratch`, so the submit creates a marker in it. Deletions
+do not need the marker, because they would then be repeated forever after a user has removed the store.
+
 ## Receipts
 
 A resume needs the receipt of every task. `storage_bench export-many` wrote 100,000 results as 32 workers, and

@@ -109,13 +109,22 @@ TEST_P(ExportTest, LowerExportIsSuperseded) {
   ASSERT_OK(location.create_epoch(10, "first"));
   ASSERT_OK(location.create_epoch(9, "other"));
   EXPECT_CODE(location.create_epoch(10, "second"), kAlreadyExists);
-  EXPECT_THAT(get_value(location.list_epochs()), ElementsAre(9, 10));
+  EXPECT_THAT(get_value(location.list_epochs()), ElementsAre(1, 9, 10));
   EXPECT_EQ(get_value(location.abort_lower_exports(10, lease_us_)).size(), 1);
   ASSERT_OK(export_result({.task_name = "current", .epoch = 10}));
   ASSERT_OK(location.remove_receipts(10));
   EXPECT_CODE(export_result({.sequence = 11, .contents = "older"}), kAborted);
   EXPECT_EQ(get_value(storage_->read_object(url_ + "task/out")), "newer");
   EXPECT_EQ(get_value(location.read_receipts()).size(), 1);
+  EXPECT_EQ(count_incomplete_uploads(), 0);
+}
+
+TEST_P(ExportTest, ExportWithoutItsManifestIsRefused) {
+  ASSERT_OK(get_location().create_epoch(1, "of a later job, after the location was deleted"));
+  const pb::ExportResults order = make_order({.epoch = 2});
+  ASSERT_OK(storage_->remove_objects(std::array{get_manifest_url(url_, 2)}));
+  EXPECT_CODE(Exporter(storage_).export_results(order, std::array{make_file("").get()}, lease_us_), kPermissionDenied);
+  EXPECT_THAT(list_names(url_ + "task"), IsEmpty());
   EXPECT_EQ(count_incomplete_uploads(), 0);
 }
 
@@ -176,7 +185,7 @@ TEST_P(ExportRequestTest, CountsTheRequestsOfExportsAndOfAResume) {
     ASSERT_OK(exporter.export_results(make_order(source), std::array{make_file("bytes").get()}, lease_us_));
     results.push_back({source.task_name + "/out"});
   }
-  EXPECT_EQ(take_requests().size(), 11 * kTaskCount + 2);
+  EXPECT_EQ(take_requests().size(), 1 + 11 * kTaskCount + 2);  // The first one writes the manifest.
   const std::vector<pb::ExportReceipt> receipts = get_value(get_location().read_receipts());
   // The listings of the markers and of the bundles, one bundle, and the receipts that it lacks.
   EXPECT_EQ(take_requests().size(), 2 + 1 + 3);
