@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/archive.h"
-#include "storage/export_records.h"
 #include "storage/exporter.h"
 #include "storage/result_location.h"
 #include "storage_fixture.h"
@@ -27,7 +26,8 @@ class ExportFixture : public StorageFixture {
   // Also creates the manifest of the order's epoch, as its submit would have.
   pb::ExportResults make_order(const ExportCase& source) const {
     if (const std::lock_guard lock(mutex_); created_epochs_.emplace(url_, source.epoch).second) {
-      EXPECT_OK(storage_->write_object(get_manifest_url(url_, source.epoch), ""));
+      const absl::Status status = get_location().create_epoch(source.epoch, "");
+      EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
     }
     pb::ExportResults order;
     order.set_results_url(url_);

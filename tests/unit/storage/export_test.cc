@@ -1,4 +1,5 @@
 #include "export_fixture.h"
+#include "storage/export_records.h"
 #include "storage/parallel_calls.h"
 #include "storage/part_pipeline.h"
 
