@@ -127,3 +127,17 @@ def test_wrappers_that_treat_their_arguments_as_the_command_work(start_cluster, 
     tasks = [make_tasks({name: command}, wrapper=wrapper)[0] for name, (wrapper, command) in cases.items()]
     run_tasks(start_cluster, results, tasks, exit_code=0)
     assert read_tree(results) == {f"{name}/x": "a\n" for name in cases}
+
+
+def test_process_substitution_of_the_wrapper_gets_the_end_of_its_input(start_cluster, results):
+    wrappers = {
+        "preamble": "exec > >(cat > out/x);",
+        "other-descriptor": "exec 7> >(cat > out/x); exec >&7;",
+        "failing": "exec > >(cat > out/x; exit 3);",
+    }
+    tasks = [
+        make_tasks({name: "echo a"}, wrapper=wrapper, background_timeout="20s")[0] for name, wrapper in wrappers.items()
+    ]
+    cluster = run_tasks(start_cluster, results, tasks, exit_code=1)
+    assert read_tree(results) == {"preamble/x": "a\n", "other-descriptor/x": "a\n"}
+    assert "exited with code 3" in get_exit(cluster, "failing")["message"]

@@ -71,6 +71,15 @@ void write_report(const File& fifo, const Report& report) {
   if (result < 0) exit_with_error("write its report", result);
 }
 
+// A wrapper that executes this program leaves it its children, such as the `tee` of `2> >(tee log)`. That one exits
+// only once every descriptor of its pipe is closed. close_range(2) would need Linux 5.9.
+void close_inherited_descriptors(const File& fifo) {
+  constexpr long kDescriptorCount = 1024;
+  for (long descriptor = 0; descriptor < kDescriptorCount; ++descriptor) {
+    if (descriptor != fifo.get_descriptor()) call_kernel(SYS_close, descriptor);
+  }
+}
+
 // Behaves like execvp(3), and returns its errno.
 int execute_command(const char** arguments, const Environment& environment) {
   const std::string_view program = arguments[0];
@@ -209,6 +218,7 @@ void run_reaper(const char* const* arguments, const char* const* variables) {
   const int64_t start_us = read_monotonic_time_us();
   report.command_wait_status = children.run_command(request.arguments, environment, report.exec_error);
   if (report.command_wait_status == 0 && Children::has_orphans()) {
+    close_inherited_descriptors(fifo);
     report.verdict = wait_for_orphans(children, request.policy, read_monotonic_time_us() - start_us,
                                       {join_text({directory, "/out"}), join_text({directory, "/.handoff/background"})});
   }
