@@ -44,6 +44,10 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultIn
       is_selected_(std::move(is_selected)),
       is_skipped_(graph.get_task_count()) {
   is_selected_.resize(graph.get_task_count(), true);
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    if (find_digest(task).value_or(DigestRecord{}).is_nondeterministic)
+      nondeterministic_commands_.insert(graph.get_data().get_template(task).arguments);
+  }
   find_records(inventory, options.inspects_all_results);
   if (options.reruns_checks) std::ranges::replace(check_states_, State::kCurrent, State::kUnrecorded);
   find_outside_causes();
@@ -242,7 +246,8 @@ bool ResumePlan::mark_changed_ancestors() {
     if (const std::optional<DigestRecord> digest = find_digest(task)) {
       // Up to release 0.4.0, the digest included the logs if a task read one.
       const bool is_deterministic =
-          !graph_.has_consumed_log(task) && find_required_digest(graph_, manifest_, task) != 0;
+          !graph_.has_consumed_log(task) && find_required_digest(graph_, manifest_, task) != 0 &&
+          !nondeterministic_commands_.contains(graph_.get_data().get_template(task).arguments);
       revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {

@@ -38,8 +38,8 @@ std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manife
 // A result is current if the manifest has its producer's fingerprint and its bytes match the manifest, and a check
 // (JobGraph::get_checks) if the manifest records its success. Each task either runs or has all the outputs that are
 // read supplied from one earlier attempt, so no consumer mixes two attempts of a producer. A task that runs again must
-// reproduce the outputs that current results and checks descend from; if it has failed to before, those are outdated.
-// So is everything that was made despite one of the OutsideChanges.
+// reproduce the outputs that current results and checks descend from; if a task with its command has failed to before,
+// those are outdated. So is everything that was made despite one of the OutsideChanges.
 class ResumePlan {
  public:
   // `inventory` has the results of `graph`, and gets any error. `graph`, `manifest` and `options` must outlive the
@@ -140,6 +140,7 @@ class ResumePlan {
   std::vector<State> check_states_;  // By task.
   std::vector<bool> is_selected_;
   std::vector<bool> is_skipped_;
+  std::set<StringId> nondeterministic_commands_;  // The arguments of each task whose outputs are known to vary.
   std::map<TaskIndex, std::vector<std::string>> definition_changes_;
   std::vector<TaskIndex> outdated_held_tasks_;
   std::set<std::string> changed_variables_;

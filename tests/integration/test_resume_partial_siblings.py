@@ -117,3 +117,33 @@ def test_task_that_fails_to_reproduce_is_no_absent_input(cluster, results, is_in
     assert read_tree(results)["joint/x"].split() == list("abc")
     resume(cluster, write_cohort("abcd"), results)
     assert read_tree(results)["joint/x"].split() == list("abcd")
+
+
+def test_second_resume_knows_that_the_step_of_an_added_sample_varies(cluster, results):
+    def write_cohort(samples):
+        return cluster.write_job(f"""
+            axes.sample = {list(samples)}
+            [tasks.align]
+            for = "sample"
+            outputs = ["cram", "gvcf"]
+            command = "echo $HANDOFF_JOB_ID > out/cram; echo $sample > out/gvcf"
+            [tasks.qc]
+            for = "sample"
+            inputs = "align/cram"
+            outputs = "x"
+            results = "x"
+            command = "cp in/align/cram out/x"
+            [tasks.joint]
+            optional_inputs = "align/gvcf"
+            outputs = "x"
+            results = "x"
+            command = "cat in/align/*/gvcf > out/x"
+        """)
+
+    resume(cluster, write_cohort("ab"), results)
+    assert "Run with --resume again" in resume(cluster, write_cohort("abc"), results, exit_code=1)
+    resume(cluster, write_cohort("abc"), results)
+    assert read_tree(results) == {"joint/x": "a\nb\nc\n", "qc/a/x": "3\n", "qc/b/x": "3\n", "qc/c/x": "3\n"}
+    resume(cluster, write_cohort("abcd"), results)
+    resume(cluster, write_cohort("abcde"), results)
+    assert read_tree(results)["joint/x"].split() == list("abcde")
