@@ -109,19 +109,12 @@ class ChangeInspector {
            (present.modified_at_ns == 0 || present.size_bytes == recorded.size_bytes);
   }
 
-  // For a job without a recorded time, the closest evidence is the first of its deliveries. 0: unknown.
+  // Returns a time that is not after the job's submit. 0: unknown.
   int64_t find_submit_time_ns(uint64_t token) {
     if (has_submit_time(token)) return manifest_.outside.get_submit(token).submitted_at_ns;
     if (held_job_ && token == shorten_token(held_job_->token)) return held_job_->submitted_at_ns;
-    if (!std::exchange(has_delivery_times_, true) && !results_directory_.empty()) {
-      for (const auto& [path, record] : manifest_.results) {
-        const int64_t time_ns = has_submit_time(record.job.token) ? 0 : get_delivery_time_ns(results_directory_ / path);
-        if (time_ns == 0) continue;
-        int64_t& first_time_ns = delivery_times_ns_.try_emplace(record.job.token, time_ns).first->second;
-        first_time_ns = std::min(first_time_ns, time_ns);
-      }
-    }
-    return delivery_times_ns_[token];
+    if (!earliest_times_ns_) earliest_times_ns_ = read_earliest_job_times(results_directory_, manifest_);
+    return (*earliest_times_ns_)[token];
   }
 
   Storage& storage_;
@@ -132,8 +125,7 @@ class ChangeInspector {
   std::vector<std::set<uint64_t>> producing_jobs_;                // By task. Empty until it is needed.
   absl::flat_hash_map<std::string, int64_t> change_times_ns_;     // By location.
   absl::flat_hash_map<std::string, RecordedFile> present_files_;  // By path.
-  std::map<uint64_t, int64_t> delivery_times_ns_;                 // By token.
-  bool has_delivery_times_ = false;
+  std::optional<std::map<uint64_t, int64_t>> earliest_times_ns_;  // By token.
 };
 
 class FingerprintResolver {

@@ -38,8 +38,8 @@ std::vector<int64_t> compute_time_limits(const JobGraph& graph, const ResumePlan
   return limits_ns;
 }
 
-}  // namespace
-
+// Returns the birth time of the result `path`, which chmod, chown and ln leave unchanged, or 0 if the file system lacks
+// it.
 int64_t get_delivery_time_ns(const fs::path& path) {
   struct statx status;
   if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) != 0 ||
@@ -47,6 +47,25 @@ int64_t get_delivery_time_ns(const fs::path& path) {
     return 0;
   }
   return status.stx_btime.tv_sec * kNanosecondsPerSecond + status.stx_btime.tv_nsec;
+}
+
+}  // namespace
+
+std::map<uint64_t, int64_t> read_earliest_job_times(const fs::path& results_directory, const Manifest& manifest) {
+  std::map<uint64_t, int64_t> times_ns;
+  // The first command creates this file before its submit, and nothing writes to it.
+  const fs::path lock_path = results_directory / kMetadataDirectoryName / "lock";
+  struct stat lock_status;
+  if (results_directory.empty() || ::stat(lock_path.c_str(), &lock_status) != 0) return times_ns;
+  for (const auto& [name, record] : manifest.results) {
+    const fs::path path = results_directory / name;
+    // A result that has the time at which its task wrote it is older than the file that holds it.
+    struct stat status;
+    if (::lstat(path.c_str(), &status) != 0 || get_modification_time(status) >= get_delivery_time_ns(path)) continue;
+    int64_t& time_ns = times_ns.try_emplace(record.job.token, get_modification_time(lock_status)).first->second;
+    time_ns = std::min(time_ns, get_modification_time(status));
+  }
+  return times_ns;
 }
 
 ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, const fs::path& results_directory,

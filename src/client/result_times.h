@@ -9,9 +9,11 @@
 
 namespace handoff {
 
-// Returns the birth time of the result `path`, which chmod, chown and ln leave unchanged, or 0 if the file system lacks
-// it.
-int64_t get_delivery_time_ns(const std::filesystem::path& path);
+// Releases up to 0.5.0 did not record when they submitted a job. Returns by token the earliest time that
+// `results_directory` shows for the job: that of the directory's first use, or of an older result. Omits a job whose
+// results have lost their modification times, as by `cp -r`.
+std::map<uint64_t, int64_t> read_earliest_job_times(const std::filesystem::path& results_directory,
+                                                    const Manifest& manifest);
 
 struct ResultTimes {
   std::vector<int64_t> limits_ns;  // Empty, or JobGraph::get_output_time_limit_ns of each task.

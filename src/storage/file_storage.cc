@@ -69,7 +69,8 @@ class DirectoryLister {
     const absl::StatusOr<std::vector<std::string>> names = list_directory(root_ + directory);
     if (!names.ok()) return is_missing(names.status()) ? absl::OkStatus() : names.status();
     for (const std::string& name : *names) {
-      if (name.starts_with(name_prefix)) HANDOFF_RETURN_IF_ERROR(add_entry(directory + name));
+      if (name.starts_with(name_prefix) && name != options_.skipped_name)
+        HANDOFF_RETURN_IF_ERROR(add_entry(directory + name));
     }
     return absl::OkStatus();
   }

@@ -27,6 +27,17 @@ absl::StatusOr<std::vector<ObjectInfo>> list_tree(Storage& storage, std::string_
   return entries;
 }
 
+// The metadata of a results directory is no part of a source: every resume changes it, and only its owner can read it.
+absl::StatusOr<std::vector<ObjectInfo>> list_source_tree(Storage& storage, std::string_view url,
+                                                         ListOptions options = {}) {
+  options.skipped_name = ".handoff";
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<ObjectInfo> entries, list_tree(storage, url, options));
+  const std::string skipped_part = fmt::format("/{}/", options.skipped_name);
+  std::erase_if(entries,
+                [&](const ObjectInfo& entry) { return ('/' + entry.name).find(skipped_part) != std::string::npos; });
+  return entries;
+}
+
 pb::VersionedSource describe_directory(const std::vector<ObjectInfo>& entries) {
   pb::VersionedSource source;
   Hasher hasher;
@@ -105,7 +116,8 @@ absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view
       state.changed_at_ns = std::max(state.changed_at_ns, entry.changed_at_ns);
       if (on_progress) on_progress();
     };
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_tree(storage, url, {.on_stat = add_entry}));
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries,
+                             list_source_tree(storage, url, {.on_stat = add_entry}));
     if (parsed.scheme == UrlScheme::kS3) std::ranges::for_each(entries, add_entry);
     state.source = describe_directory(entries);
   }
@@ -157,7 +169,7 @@ absl::Status check_source_version(Storage& storage, const pb::VersionedSource& s
 absl::Status download_source(Storage& storage, const pb::VersionedSource& source, const fs::path& target_path) {
   const std::string url = convert_to_url(source.location());
   if (!source.is_directory()) return download_to_path(storage, url, source.version(), target_path).status();
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_tree(storage, url, {}));
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_source_tree(storage, url));
   if (describe_directory(entries).version() != source.version()) return describe_changed_version(url, source.version());
   return download_entries(storage, url, entries, false, target_path);
 }

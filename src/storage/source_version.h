@@ -15,8 +15,8 @@ inline constexpr size_t kMaxSourceEntryCount = 1'000'000;
 
 // `location` is an absolute path or a URL, and stays as it is in the result. An S3 URL is a directory if it ends with a
 // slash, and kNotFound if it then has no key. The version of a directory covers the names and versions of all files
-// below it, through symbolic links, and its size is their sum. A mount that does not answer for `mount_timeout_us` is
-// kUnavailable, and keeps one thread blocked.
+// below it, through symbolic links and except in .handoff, and its size is their sum. A mount that does not answer for
+// `mount_timeout_us` is kUnavailable, and keeps one thread blocked.
 absl::StatusOr<pb::VersionedSource> read_source_version(Storage& storage, std::string_view location,
                                                         TimeUs mount_timeout_us = kMountTimeoutUs);
 

@@ -52,6 +52,7 @@ struct ListOptions {
   bool is_recursive = true;
   bool follows_links = true;                       // A dangling link is left out, and a cycle is kInvalidArgument.
   size_t max_count = SIZE_MAX;                     // More entries are kOutOfRange.
+  std::string_view skipped_name;                   // A file:// listing leaves out what has this name, at any depth.
   std::function<void(const ObjectInfo&)> on_stat;  // Gets each file and directory that a file:// listing examines.
 };
 

@@ -279,3 +279,24 @@ def test_undeclared_paths_of_results_cause_no_rerun(cluster, results):
     resume_tasks(cluster, results, {}, tasks)
     (results / "notes.txt").write_text("first batch")
     assert " 0 remain" in resume_tasks(cluster, results, {}, tasks)
+
+
+def test_results_directory_of_another_job_changes_only_with_its_results(project):
+    project.resume()
+    job = project.directory / "report.toml"
+    job.write_text("""
+        external.calls = "out"
+        [tasks.report]
+        inputs = "external/calls"
+        outputs = "o"
+        results = "o"
+        command = "cp in/external/calls/call/o out"
+    """)
+    arguments = ["run", job, "--results", project.directory / "reports", "--local", 1, "--resume"]
+    run_handoff(*arguments)
+    project.resume()
+    assert " 0 remain" in run_handoff(*arguments).stderr
+    project.replace_file("A", "a")
+    project.resume()
+    run_handoff(*arguments)
+    assert read_tree(project.directory / "reports") == {"report/o": "a.B."}

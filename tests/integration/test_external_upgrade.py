@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ from harness import read_tree
 STORED_RESULTS = Path(__file__).parent / "stored_results"
 # What release 0.5.0 records for a directory whose only file, a/b, has one byte and the modification time 1.
 DIRECTORY_DIGEST = 5020209974259436273
+CLOCK_TICK_SECONDS = 0.02  # File times advance at least this often.
 
 
 @pytest.fixture
@@ -51,6 +54,37 @@ def test_recorded_files_are_compared_by_their_records_and_others_by_their_change
     project.replace_file("A", "a")
     assert project.list_remaining_tasks() == TASKS_OF_A
     project.replace_file("program", "new")
+    assert project.list_remaining_tasks() == ALL_TASKS
+
+
+@pytest.mark.parametrize(
+    ("copy_option", "is_changed", "expected_tasks"),
+    [("-a", False, []), ("-a", True, ALL_TASKS), ("-r", True, ALL_TASKS)],
+)
+def test_copy_of_the_results_hides_no_change_of_an_unrecorded_file(project, copy_option, is_changed, expected_tasks):
+    run_earlier_release(project, "A", "B", "ref")
+    if is_changed:
+        project.replace_file("program", "new")
+    original = project.results.rename(project.directory / "original")
+    time.sleep(CLOCK_TICK_SECONDS)
+    subprocess.run(["cp", copy_option, original, project.results], check=True)
+    project.write_job("reads", "ref", "program")
+    assert project.list_remaining_tasks() == expected_tasks
+
+
+def test_change_of_an_unrecorded_file_before_the_first_delivery_outdates_the_results(project):
+    command = f"echo new > {project.directory}/program; sleep {CLOCK_TICK_SECONDS}; cp in/align/o out"
+
+    def write_job(*entry_names):
+        project.write_job(*entry_names)
+        project.job_file.write_text(project.job_file.read_text().replace("cp in/align/o out", command))
+
+    write_job()
+    project.resume()
+    downgrade_last_job(project, "")
+    write_job("ref")
+    assert project.list_remaining_tasks() == []
+    write_job("ref", "program")
     assert project.list_remaining_tasks() == ALL_TASKS
 
 
