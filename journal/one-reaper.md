@@ -49,6 +49,9 @@ output is open for writing, but NFS has none, so the inodes of the processes' de
 **The report** goes through a FIFO. A regular file cannot be written in a read-only container or on a full disk, and Python's `subprocess` closes an inherited descriptor. The price is that a wrapper
 cannot run the command on another machine, where the worker could not pause or kill it either.
 
+**The reaper's descriptors** are closed once the command has exited. With `wrapper = "exec > >(tee log);"`, the reaper inherits `tee` as a child
+and the pipe as its stdout, and the two waited for each other until `background_timeout`.
+
 **The reaper's path** is relative, because `-v $PWD:/work -w /work` is common. That would break `wrapper = "cd out &&"`, so shell text
 that ends with `&&` or `;`, and thus starts no container, gets the absolute path. A `sh -c` that tries both would need a shell in the image and would stand between the wrapper and the signals.
 

@@ -41,3 +41,6 @@ An aligner whose CRAM differed from its first run failed as not reproduced, the 
 optional input, and a callset of one sample replaced that of three. Requiring in the client every input that descends from a task
 with an expected digest was rejected: with a shared index, that is every input. The scheduler now fails the pending descendants
 of such a task together with it.
+
+That job then needed three resumes: the first gave the added sample a current result, and the second failed on that sample's aligner, which
+was not yet known to vary. Now one task that varies stands for all with its command. This can only recompute more.
