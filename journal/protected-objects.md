@@ -49,7 +49,17 @@ The next resume must not adopt the rejected task again, or it would fail in the 
 On the prototype, mirroring had hidden some of these failures (9 became 18 on minimal disks). So the default policy copies the outputs of `consistent`
 ancestors at once.
 
+## What the first runs found
+
+| Finding | Change |
+|---|---|
+| 2 of 6,000 new seeds hung: a `never` task waited to protect an output that only a takeover would read, and that was already lost | It does not wait for such an output |
+| On real processes, 4 of 12 `never` tasks with exact hints were started with less and killed, although their job then waited anyway | A job that stores such outputs gives these tasks their whole hints. With a store, it spills before it undercuts an estimate |
+| Seed 2065 of `--imports --minimal-disks` waits although its depth-first peak fits | Open. A guess, not tested: the choice of the serial order ignores what is kept for reruns |
+| 10,000 emulated workers took about 150 s to join on a busy machine, because each Hello scanned all workers for the space of second copies | That scan runs only for a job that needs it. The next run took 90 s, under another load |
+
 ## The index of durable holders
 
 200,000 tasks on 10,000 emulated workers hung, because counting the durable copies of a reference visited all of its holders, once per holder. On a
-prototype, an index cut that turn from 14 s to 0.4 s. Here the durable holders are a prefix of `Object::holders`, which costs four bytes per object.
+prototype, an index cut that turn from 14 s to 0.4 s. Here the durable holders are a prefix of `Object::holders`, which costs four bytes per object. In a run of that size on a busy machine,
+the longest turn took 0.5 s and no worker was disconnected. That run was stopped after 200 s, before the job had ended.

@@ -225,7 +225,10 @@ bool is_saved(State& state, const Job& job, ObjectIndex output) {
   const Object& entry = job.objects[output];
   if (job.can_rerun(job.graph->get_producer(output)))
     return entry.reference_count == 0 || entry.durable_count > 0 || job.is_stored_durably(output);
-  if (job.uploads.unavailable.contains(output) || (!entry.is_needed() && !requires_protection(job, output)))
+  // No rerun replaces a lost output that only a takeover would read, so its task must not wait for it.
+  const bool is_lost = !job.has_copy(output) && entry.silent_count == 0 && !state.is_in_grace_period();
+  if (job.uploads.unavailable.contains(output) ||
+      (!entry.is_needed() && (is_lost || !requires_protection(job, output))))
     return true;
   // Only a takeover would read it, and that runs the task again if no copy is left.
   if (!entry.is_needed() && !job.has_copy(output) && entry.silent_count == 0 && !state.is_in_grace_period())

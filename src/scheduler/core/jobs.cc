@@ -254,6 +254,7 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
                 fmt::format("{} tasks", job->counts.open_task_count - job->counts.open_upload_count));
   state.change_totals(*job).set_needs_persistent_copy(true);
   activate_job(state, *job);
+  measure_protection(state);
   record_largest_disks(state);
   if (Job* held_job = find_held_job(state, job->graph->get_held_job_token())) {
     take_over_job(state, *job, *held_job);

@@ -104,11 +104,16 @@ void measure_protection(State& state) {
   ClusterProtection& current = state.protection;
   current.uses_zones = has_two_zones(state);
   CopySet copies(current.uses_zones);
+  const Protection max_protection = {current.uses_zones ? Spread::kTwoZones : Spread::kTwoMachines, true};
   for (const WorkerIndex index : state.live_workers) {
+    if (copies.get_protection() == max_protection) break;
     if (is_staying(state.get_worker(index))) copies.add_worker(state.get_worker(index));
   }
   current.best = copies.get_protection();
-  current.capacity_bytes = compute_second_copy_capacity(state);
+  // This runs for each worker that joins, so the scans that only admission needs are spared where possible.
+  const auto needs_capacity = [](const Job* job) { return job->booking.has_never_task && !job->has_store(); };
+  if (std::ranges::any_of(state.live_jobs | std::views::values, needs_capacity))
+    current.capacity_bytes = compute_second_copy_capacity(state);
   if (current.best == previous.best && current.uses_zones == previous.uses_zones) return;
   for (Job* job : state.list_live_jobs()) {
     update_protection_wait(state, *job);

@@ -53,14 +53,6 @@ bool has_seen_larger_disks(const State& state, const Job& job, const DiskTotals&
   return seen.pool_bytes > disks.pool_bytes || seen.largest_bytes > disks.largest_bytes;
 }
 
-// Whether a failure would delete an output of rerun=never, and a larger worker may join. Linear in the job.
-bool must_keep_outputs(const State& state, const Job& job) {
-  return job.booking.has_never_task && !state.options.has_fixed_workers &&
-         std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
-           return job.is_never_output(object) && job.has_copy(object) && is_retained(job, object);
-         });
-}
-
 // Admission covers no task that takes over half of a disk unannounced.
 bool is_oversized(const State& state, const Job& job, TaskIndex task) {
   return job.tasks[task].is_ready &&
@@ -289,6 +281,13 @@ bool is_collection_useless(State& state) {
     const bool may_start = job->is_upload(front) || (job->tasks[front].is_ready && fits_any_worker(state, *job, front));
     return may_start && is_admitted_after_release(state, *job, front, result_bytes);
   });
+}
+
+bool must_keep_outputs(const State& state, const Job& job) {
+  return job.booking.has_never_task && !state.options.has_fixed_workers &&
+         std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
+           return job.is_never_output(object) && job.has_copy(object) && is_retained(job, object);
+         });
 }
 
 void record_largest_disks(State& state) {

@@ -27,6 +27,9 @@ bool waits_for_space(State& state, Job& job);
 // Whether the uncollected results are small, and admission would refuse every job's first open task without them too.
 bool is_collection_useless(State& state);
 
+// Whether a failure would delete an output of rerun=never, and a larger worker may join. Linear in the job.
+bool must_keep_outputs(const State& state, const Job& job);
+
 // Journals the largest pool and the largest disk that each live job has seen. Linear in the workers and the jobs.
 void record_largest_disks(State& state);
 

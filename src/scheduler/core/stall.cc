@@ -290,9 +290,17 @@ uint64_t get_min_attempt_bytes(const State& state, const Job& job, TaskIndex tas
                                const StallRules& rules) {
   if (!rules.may_overcommit) return estimate_attempt_bytes(job, task, worker);
   const uint64_t hint_bytes = job.graph->get_settings(task).disk_hint_bytes;
-  // A task with rerun=never is not tried on less space while a worker with more may return.
-  if (!job.can_rerun(task) && (has_absent_worker(state) || has_larger_lost_disk(state, job.get_demand(task))))
-    return std::max(job.get_row(task).min_disk_bytes, hint_bytes) + get_sandbox_input_bytes(job, task);
+  // A kill for space would repeat a task with rerun=never. So it is not tried on less space before the store is, nor
+  // while a worker with more may return, nor if its job would wait for space instead of failing.
+  if (!job.can_rerun(task)) {
+    if (job.has_store() && !job.stall.may_spill && hint_bytes == 0 && estimate_max_disk_bytes(job, task))
+      return estimate_attempt_bytes(job, task, worker);
+    const bool may_wait =
+        has_absent_worker(state) || has_larger_lost_disk(state, job.get_demand(task)) ||
+        (std::cmp_less_equal(count_input_bytes(job, task) + hint_bytes, state.admission.largest_limit_bytes) &&
+         must_keep_outputs(state, job));
+    if (may_wait) return std::max(job.get_row(task).min_disk_bytes, hint_bytes) + get_sandbox_input_bytes(job, task);
+  }
   const bool ignores_hint = (job.stall.may_undercut_hints && state.stall.is_last_resort) ||
                             (!has_absent_worker(state) && std::cmp_greater(count_input_bytes(job, task) + hint_bytes,
                                                                            state.admission.largest_limit_bytes));

@@ -108,7 +108,9 @@ class SchedulerTest : public testing::Test {
     }
     std::vector<pb::SchedulerMessage> messages;
     for (const OutgoingFrame& outgoing : effects.frames) {
-      if (outgoing.connection == kClientConnection) EXPECT_TRUE(last_client_reply_.ParseFromString(outgoing.payload));
+      if (outgoing.connection == kClientConnection) {
+        EXPECT_TRUE(last_client_reply_.ParseFromString(outgoing.payload));
+      }
       pb::SchedulerFrame frame;
       if (outgoing.connection >= kClientConnection || !frame.ParseFromString(outgoing.payload)) continue;
       for (const pb::SchedulerMessage& message : frame.messages()) {

@@ -73,6 +73,11 @@ TEST(PinnedScenarioTest, JobThatKeepsRollbackInputsEnds) {
     expect_no_violation(seed, std::nullopt, true, /*timing_count=*/4);
 }
 
+TEST(PinnedScenarioTest, TaskDoesNotWaitForALostOutputThatOnlyATakeoverWouldRead) {
+  for (const uint64_t seed : {4000000204U, 4000000643U})
+    expect_no_violation(seed, Focus::kRedundancy, true, /*timing_count=*/1);
+}
+
 TEST(PinnedScenarioTest, PushThatOutlastsItsUploadIsCancelled) { expect_no_violation(2100300547, std::nullopt, true); }
 
 }  // namespace

@@ -115,6 +115,15 @@ TEST(ProtectionTest, JobWhoseOutputsExceedTheDisksKeepsThemAndWaits) {
   EXPECT_THAT(result.sampled_statuses.at(1).notes(), Contains(HasSubstr("to keep its outputs with rerun=never")));
 }
 
+TEST(ProtectionTest, TaskOfAJobThatWaitsIsNotKilledForSpace) {
+  const WorkerSettings worker = {.disk_limit_bytes = 45'000'000};
+  const SimulationResult result =
+      expect_finished_jobs({.workers = {worker, worker, kLateGpuWorker, {.start_time = 1000 * kSecond}},
+                            .jobs = {compile_job(make_sample_job(11))}});
+  EXPECT_EQ(result.sampled_statuses.at(1).task_counts().finished(), 8);
+  expect_only_reruns(result.job_statuses.at(0));
+}
+
 TEST(ProtectionTest, JobWhoseOutputsExceedTheDisksSpillsThem) {
   const WorkerSettings worker = {.disk_limit_bytes = 45'000'000};
   const SimulationResult result = expect_finished_jobs({.workers = {worker, worker, kLateGpuWorker},
