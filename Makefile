@@ -31,6 +31,7 @@ export TSAN_OPTIONS := $(TSAN_OPTIONS):report_thread_leaks=0
 # Debian's interpreter, which sees Debian's pytest whatever else is on PATH.
 PYTHON ?= /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest --quiet --numprocesses $(TEST_JOBS) --timeout 600
+MINIWDL_PYTHON := $(or $(HANDOFF_TEST_MINIWDL),build-miniwdl)/bin/python
 INSTALL_DEPENDENCIES := packaging/install-dependencies
 LIST_FILES := git ls-files --cached --others --exclude-standard
 
@@ -57,6 +58,7 @@ demo: handoff
 test: all
 	@$(INSTALL_DEPENDENCIES) demo test
 	@packaging/install-test-servers
+	@packaging/install-miniwdl
 	$(MAKE) --jobs $(SUITE_JOBS) --keep-going --output-sync --no-print-directory RUNS_SUITES=1 $(SUITES)
 
 unit-suite:
@@ -75,12 +77,14 @@ test-known-bugs: handoff
 
 lint: all
 	@$(INSTALL_DEPENDENCIES) lint test
+	@packaging/install-miniwdl
 	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format --dry-run --Werror
 	$(RUFF) check .
 	$(RUFF) format --check .
 	$(LIST_FILES) | xargs grep --files-with-matches '^#!/usr/bin/env bash' | xargs shellcheck
-	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py') tests/integration/harness.py \
+	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py' ':!python/handoff/wdl') tests/integration/harness.py \
 	  tests/integration/object_store.py tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
+	test ! -x $(MINIWDL_PYTHON) || $(PYTHON) -m mypy --python-executable $(MINIWDL_PYTHON) python/handoff/wdl
 	$(LIST_FILES) 'examples/*.py' | xargs --max-args 1 $(PYTHON) -m mypy
 	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*') \
 	  bench/storage/measure_storage.py

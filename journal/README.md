@@ -100,6 +100,7 @@ describes the present.
 | [slurm-allocations](slurm-allocations.md) | Following the end of an allocation, and asking Slurm what was allocated |
 | [private-files](private-files.md) | File modes, and cleanup under Slurm |
 | [external-inputs](external-inputs.md) | Declaring what tasks read outside the sandbox, in place of searching for paths |
+| [wdl-front-end](wdl-front-end.md) | Compiling WDL to one job, and which examples of the specification pass |
 
 ## Measurements
 

@@ -1,0 +1,205 @@
+"""Runs WDL workflows through handoff-wdl, with the interpreter that packaging/install-miniwdl provides."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS
+from test_manual import read_code_blocks, run_script
+
+PYTHON = Path(os.environ.get("HANDOFF_TEST_MINIWDL") or REPOSITORY / "build-miniwdl").absolute() / "bin/python"
+ENVIRONMENT = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}", "PYTHONPATH": str(REPOSITORY / "python")}
+
+needs_miniwdl = pytest.mark.skipif(
+    not PYTHON.exists() and (bool(os.environ.get("HANDOFF_SKIP_INSTALL")) or not shutil.which("micromamba")),
+    reason="packaging/install-miniwdl needs micromamba, and HANDOFF_SKIP_INSTALL unset",
+)
+
+ECHO_TASK = """
+task echo {
+  input { String text = "default" }
+  command <<< echo '~{text}' > out.txt; echo index > out.txt.idx >>>
+  output { File out = "out.txt"  File index = "out.txt.idx"  String line = read_string(out) }
+}
+"""
+
+
+def run_workflow(directory, text, inputs=None, *options, exit_code=0):
+    """Returns the outputs of a successful run, and stderr otherwise."""
+    assert PYTHON.exists(), f"{PYTHON} is missing; run packaging/install-miniwdl"
+    (directory / "main.wdl").write_text(text)
+    (directory / "inputs.json").write_text(json.dumps(inputs or {}))
+    arguments = ["run", "main.wdl", "--inputs", "inputs.json", "--results", "results", "--local", "2", *options]
+    process = subprocess.run(
+        [PYTHON, "-m", "handoff.wdl", *arguments],
+        cwd=directory,
+        env=os.environ | ENVIRONMENT,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert process.returncode == exit_code and "Traceback" not in process.stderr, process.stderr
+    outputs_path = directory / "results/outputs.json"
+    assert outputs_path.exists() == (exit_code == 0)
+    return process.stderr if exit_code else json.loads(outputs_path.read_text())
+
+
+def test_missing_miniwdl_is_reported():
+    # Without the site module, no installed package can be imported.
+    command = [sys.executable, "-S", "-m", "handoff.wdl", "validate", "main.wdl"]
+    process = subprocess.run(command, env=ENVIRONMENT | {"PYTHONDONTWRITEBYTECODE": "1"}, capture_output=True)
+    assert process.returncode == 2 and b"cannot import miniwdl" in process.stderr
+
+
+@needs_miniwdl
+def test_example_of_manual(tmp_path):
+    script = f'handoff-wdl() {{ "{PYTHON}" -m handoff.wdl "$@"; }}\n' + read_code_blocks("docs/wdl.md", "sh")[0]
+    output = run_script(script, tmp_path, **ENVIRONMENT)
+    assert "cohort.greet: task_count=2" in output and output.endswith("Hello, S1\nHello, S2\n")
+    assert not list((tmp_path / "results").rglob("greeting.txt"))
+
+
+@needs_miniwdl
+def test_subworkflow_with_structs_and_nested_scatters(tmp_path):
+    (tmp_path / "reads.txt").write_text("ACGT\n")
+    (tmp_path / "library.wdl").write_text("""version 1.0
+        struct Sample { String name  File reads  Array[Int] lanes }
+        task align {
+          input { Sample sample  Int lane  String suffix = "" }
+          command { echo ${sample.name} ${lane} $(cat ${sample.reads}) ${suffix} }
+          output { File out = stdout() }
+        }
+        workflow per_sample {
+          input { Sample sample }
+          scatter (lane in sample.lanes) { call align { input: sample = sample, lane = lane } }
+          output { Array[File] out = align.out }
+        }""")
+    text = """version 1.0
+        import "library.wdl"
+        task gather {
+          input { File list }
+          command <<< xargs cat < ~{list} >>>
+          output { Array[String] lines = read_lines(stdout()) }
+        }
+        workflow main {
+          input { Array[Sample] samples }
+          call gather { input: list = write_lines(flatten(per_sample.out)) }
+          scatter (sample in samples) { call library.per_sample { input: sample = sample } }
+          scatter (pair in zip(samples, per_sample.out)) {
+            call gather as first { input: list = write_lines([pair.right[0]]) }
+          }
+          output { Array[String] all = gather.lines  Array[Array[String]] firsts = first.lines }
+        }"""
+    samples = [{"name": "A", "reads": "reads.txt", "lanes": [1, 2]}, {"name": "B", "reads": "reads.txt", "lanes": [3]}]
+    assert run_workflow(tmp_path, text, {"main.samples": samples, "main.per_sample.align.suffix": "x"}) == {
+        "main.all": ["A 1 ACGT x", "A 2 ACGT x", "B 3 ACGT x"],
+        "main.firsts": [["A 1 ACGT x"], ["B 3 ACGT x"]],
+    }
+
+
+@needs_miniwdl
+def test_conditionals_globs_and_optional_files(tmp_path):
+    text = f"""version 1.1 {ECHO_TASK}
+        task split {{
+          input {{ File data  File index  File? extra }}
+          command <<<
+            test -e ~{{data}}.idx && test -z '~{{extra}}' || exit 1
+            mkdir parts parts/directory.txt; echo b > 'parts/b 1.txt'; cp ~{{data}} parts/a.txt
+            echo late > >(sleep 0.2; cat > late)
+          >>>
+          output {{
+            Array[File] parts = glob("parts/*.txt")
+            Array[File] none = glob("*.none")
+            File? absent = "absent"
+            String late = read_string("late")
+          }}
+        }}
+        workflow main {{
+          call echo {{ input: text = "yes" }}
+          if (echo.line == "no") {{ call echo as skipped }}
+          if (echo.line == "yes") {{ call echo as taken {{ input: text = skipped.line }} }}
+          call split after taken {{ input: data = echo.out, index = echo.index, extra = skipped.out }}
+          output {{
+            Array[File] parts = split.parts
+            Array[File?] missing = flatten([[split.absent, skipped.out], split.none])
+            Array[String?] lines = [taken.line, split.late]
+          }}
+        }}"""
+    outputs = run_workflow(tmp_path, text)
+    parts = [(Path(path).name, Path(path).read_text()) for path in outputs["main.parts"]]
+    assert parts == [("a.txt", "yes\n"), ("b 1.txt", "b\n")]
+    assert outputs["main.missing"] == [None, None] and outputs["main.lines"] == ["default", "late"]
+
+
+@needs_miniwdl
+def test_values_reach_command(tmp_path):
+    text = """version 1.1
+        task show {
+          input { String text  Int? absent  Float ratio = 1.0 / 4  Array[Int] numbers = range(20000) }
+          command <<<
+            cat <<'END'
+            ~{text}
+            [~{"-n " + absent}] ~{ratio} ~{-7 / 2} ~{true} ~{length(numbers)}
+
+            END
+            exit 3
+          >>>
+          output { String out = read_string(stdout()) }
+          runtime { returnCodes: [3]  docker: "tools:1"  cpu: 0.5  memory: "1 GiB" }
+        }"""
+    value = "  $HOME `id` 'a' \"b\" \\n é\n    indented"
+    inputs = {"show.text": value, "show.numbers": list(range(30000))}
+    outputs = run_workflow(tmp_path, text, inputs, "--no-containers")
+    assert outputs == {"show.out": f"{value}\n[] 0.250000 -3 true 30000"}
+
+
+@needs_miniwdl
+def test_failed_shard_is_named_and_resume_runs_only_what_changed(tmp_path):
+    text = f"""version 1.1
+        task check {{
+          input {{ String name }}
+          command <<< echo ~{{name}} >> {tmp_path}/log; [ ~{{name}} != bad ] || exit 7; echo ~{{name}} > out >>>
+          output {{ File out = "out" }}
+        }}
+        workflow main {{
+          input {{ Array[String] names }}
+          scatter (name in names) {{ call check {{ input: name }} }}
+          output {{ Array[File] out = check.out }}
+        }}"""
+    error = run_workflow(tmp_path, text, {"main.names": ["a", "bad"]}, exit_code=1)
+    assert "task main.check/shard-1 failed" in error and "exit code 7" in error
+    outputs = run_workflow(tmp_path, "# Moves every line.\n" + text, {"main.names": ["a", "b", "c"]}, "--resume")
+    assert [Path(path).read_text() for path in outputs["main.out"]] == ["a\n", "b\n", "c\n"]
+    assert sorted((tmp_path / "log").read_text().split()) == ["a", "b", "bad", "c"]
+
+
+@needs_miniwdl
+def test_missing_required_output_fails_call(tmp_path):
+    text = 'version 1.1\ntask t { command <<< touch a >>> output { Array[File] out = ["a", "b"] } }'
+    assert "call t: output out: path='b' is not an existing file" in run_workflow(tmp_path, text, exit_code=1)
+
+
+@needs_miniwdl
+@pytest.mark.parametrize(
+    ("body", "runtime", "inputs", "expected_error"),
+    [
+        ("scatter (x in read_lines(echo.out)) { Int y = 1 }", "", {}, "main.wdl:2: the width of the scatter"),
+        ("", 'docker: "tools:1"', {}, "main.wdl:3: task t has image='tools:1'"),
+        ("", 'memory: "~{size(file)} B"', {}, "main.wdl:3: memory of task t must be known before the run"),
+        ("", 'disks: "/scratch 1 GiB"', {}, 'main.wdl:3: disks="/scratch 1 GiB" has a mount point'),
+        ('call t as u { input: file = "absent" }', "", {}, "main.wdl:2: input of call main.u: path='absent'"),
+        ("call t as u", "", {}, "main.wdl:3: the required input main.u.file has no value"),
+        ("Int mode = 0644", "", {}, "main.wdl:2: an Int literal with a leading zero"),
+        ("", "", {"main.echo.txet": "a"}, "'main.echo.txet' is not an input of main"),
+    ],
+)
+def test_refusal_precedes_run(tmp_path, body, runtime, inputs, expected_error):
+    text = f"""version 1.1
+        workflow main {{ call echo  call t {{ input: file = echo.out }} {body} }}
+        task t {{ input {{ File file }} command <<< >>> runtime {{ {runtime} }} }} {ECHO_TASK}"""
+    assert expected_error in run_workflow(tmp_path, text, inputs, exit_code=2)
+    assert not (tmp_path / "results").exists()
