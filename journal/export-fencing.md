@@ -55,7 +55,8 @@ during a job, the epochs started again, so the next submit was superseded by the
 
 An export already lists the manifests, so it now requires that of its own epoch, with no further request. A store has no manifest. Requiring
 only its directory would miss a store that is the mount point itself, or a node-local `/scratch`, so the submit creates a marker in it. Deletions
-do not need the marker, because they would then be repeated forever after a user has removed the store.
+need it too, because such a worker reported a prefix as deleted that it had never seen. After a user has removed the store, they are therefore
+repeated until it exists again, as for a deleted bucket.
 
 ## Receipts
 

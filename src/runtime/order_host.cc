@@ -62,13 +62,16 @@ void OrderHost::apply_effect(const StoreCopy& effect) {
 void OrderHost::apply_effect(const DeleteStored& effect) {
   start_order(effect.order, delete_threads_, [this, effect] {
     if (effect.is_stray_copy) return storage_->remove_upload(effect.urls.front());
+    if (!effect.urls.empty()) HANDOFF_RETURN_IF_ERROR(check_store_marker(effect.urls.front()));
     HANDOFF_RETURN_IF_ERROR(storage_->remove_objects(effect.urls));
     if (!effect.results_url.empty()) {
       // Nothing reads the results next, so the abort need not wait for uploads that are just completing.
       const ResultLocation location(*storage_, effect.results_url);
       HANDOFF_RETURN_IF_ERROR(location.abort_lower_exports(effect.results_epoch + 1, /*lease_us=*/0).status());
     }
-    return effect.prefix_url.empty() ? absl::OkStatus() : storage_->remove_directory(effect.prefix_url);
+    if (effect.prefix_url.empty()) return absl::OkStatus();
+    HANDOFF_RETURN_IF_ERROR(check_store_marker(join_url(effect.prefix_url, "")));
+    return storage_->remove_directory(effect.prefix_url);
   });
 }
 

@@ -18,7 +18,7 @@ needs_mount_namespace = pytest.mark.skipif(
 
 def start_worker_without_mount(cluster: Cluster, mount_point: Path) -> None:
     """The worker sees an empty, writable directory at `mount_point`."""
-    mount_point.mkdir()
+    mount_point.mkdir(exist_ok=True)
     cluster.launchers["unmounted"] = [*UNSHARE, "sh", "-ec", f'mount -t tmpfs none {mount_point}; exec "$@"', "sh"]
     cluster.start_worker(name="unmounted")
 
@@ -49,6 +49,22 @@ def test_worker_without_the_mount_stores_nothing(start_cluster: Callable[..., Cl
     cluster.start_worker()
     cluster.wait_for_task(job_id, "a", "finished")
     assert [path.read_text() for path in store.glob("*/*")] == ["a\n"]
+
+
+@needs_mount_namespace
+def test_worker_without_the_mount_leaves_the_prefix_to_another(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "1s", "--protect", "machine"])
+    store = tmp_path / "store"
+    job_id = cluster.submit([{"store": f"file://{store}"}, make_task("a", "echo a > out/x", rerun="never")])
+    cluster.wait_for_task(job_id, "a", "finished")
+    cluster.workers["worker-0"].kill()
+    start_worker_without_mount(cluster, store)
+    cluster.run("cancel", job_id)
+    wait_for_note(cluster, job_id, "workers keep trying to delete")
+    cluster.start_worker()
+    wait_until(lambda: list(store.iterdir()) == [store / ".handoff-store"], "the prefix is deleted")
 
 
 def test_job_does_not_write_to_a_deleted_location(cluster: Cluster, results: Path, tmp_path: Path) -> None:

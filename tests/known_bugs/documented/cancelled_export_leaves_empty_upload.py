@@ -1,0 +1,37 @@
+"""If a worker dies before the intent of an S3 export and the job is then cancelled, its upload without parts stays.
+
+With --control, the worker dies after it has written the intent.
+"""
+
+import contextlib
+import sys
+
+from scenario import IS_CONTROL, holds_within, make_task, run_scenario, wait_until
+
+# isort: split
+from faulty_proxy import Fault
+from object_store import PROGRAMS, Bucket, S3Server
+
+
+def show_bug(cluster):
+    with contextlib.closing(S3Server("minio", cluster.directory / "minio")) as server:
+        bucket = Bucket(server)
+        cluster.environment |= bucket.environment
+        hold = Fault("hold", "partNumber" if IS_CONTROL else "^PUT .*/pending/")
+        bucket.proxy.faults = [hold]
+        cluster.start_scheduler("--lease", "1s")
+        worker = cluster.start_worker()
+        job_id = cluster.submit([make_task("align", "echo a > out/x")], "--results", bucket.url)
+        wait_until(lambda: hold.hit_count, "the export is blocked")
+        worker.kill()
+        cluster.run("cancel", job_id)
+        bucket.proxy.faults = []
+        cluster.start_worker()
+        holds_within(lambda: not bucket.list_incomplete_uploads(), 30)
+        return bucket.list_incomplete_uploads()
+
+
+if not PROGRAMS["minio"].exists():
+    print(f"not checked: {PROGRAMS['minio']} is missing")
+    sys.exit(0)
+run_scenario(show_bug)
