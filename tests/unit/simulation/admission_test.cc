@@ -94,19 +94,21 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
   }
 
   // Runs `job`, after any other `jobs`, on two workers that each have space for one download. Returns the violation.
+  // The simulator cancels a job that waits for space, so this also expects that `job` has finished.
   std::string run_on_minimal_disks(JobScenario job, std::vector<Fault> faults, uint64_t seed = 1,
                                    std::vector<JobScenario> jobs = {}) {
     job.has_minimal_disks = true;
     jobs.push_back(job);
     const WorkerSettings worker = {
         .disk_limit_bytes = 19 * kMegabyte, .link_bytes_per_second = 2e7, .reports_exit = false};
-    return run_simulation({.seed = seed,
-                           .policy = GetParam(),
-                           .workers = {worker, worker},
-                           .jobs = std::move(jobs),
-                           .faults = std::move(faults),
-                           .deadline = 1000 * kSecond})
-        .violation;
+    const SimulationResult result = run_simulation({.seed = seed,
+                                                    .policy = GetParam(),
+                                                    .workers = {worker, worker},
+                                                    .jobs = std::move(jobs),
+                                                    .faults = std::move(faults),
+                                                    .deadline = 1000 * kSecond});
+    if (!result.violation.empty() || result.job_statuses.back().state() == "finished") return result.violation;
+    return "the job has state=" + result.job_statuses.back().state();
   }
 
   // Runs `job` on disks of 45 and 19 MB, and empties the first after 40 s.
@@ -242,7 +244,7 @@ TEST_P(AdmissionTest, GridWithLargeCallsGoesByRegion) {
   }
 }
 
-// The downloads do not fit beside each other, so they cannot stay for the reruns of their consumers.
+// The downloads do not fit beside each other, so only a store can keep them for the reruns of their consumers.
 TEST_P(AdmissionTest, JobWithIrreplaceableInputsSurvivesALossOnMinimalDisks) {
   for (const int sample_count : {3, 6}) {
     std::vector<std::string> summaries;
@@ -254,7 +256,7 @@ TEST_P(AdmissionTest, JobWithIrreplaceableInputsSurvivesALossOnMinimalDisks) {
     }
     std::string output = add_task(summaries, 1, true);
     for (int count = 0; count < 10; ++count) output = add_task({output}, 1, true);
-    JobScenario job = take_job(0, 0);
+    JobScenario job = take_job(0, 0, kStoreKey);
     job.has_minimal_disks = true;
     for (TimeUs time = 0; time < 14 * kSecond; time += 430 * kMillisecond) {
       const SimulationResult result = run_simulation(
@@ -263,14 +265,16 @@ TEST_P(AdmissionTest, JobWithIrreplaceableInputsSurvivesALossOnMinimalDisks) {
            .jobs = {job},
            .faults = {{time, FaultKind::kEmptyDisk, static_cast<uint32_t>(time / kMillisecond / 430 % 2), kSecond}},
            .deadline = 1000 * kSecond});
-      EXPECT_EQ(result.violation, "") << "sample_count=" << sample_count << " time_us=" << time;
+      ASSERT_EQ(result.violation, "") << "sample_count=" << sample_count << " time_us=" << time;
+      EXPECT_EQ(result.job_statuses.at(0).state(), "finished")
+          << "sample_count=" << sample_count << " time_us=" << time;
     }
   }
 }
 
 TEST_P(AdmissionTest, JobThatFilledASingleDiskGetsSecondCopiesWhenAWorkerJoins) {
   add_downloads(30);
-  const JobScenario job = take_job(0, 0);
+  const JobScenario job = take_job(0, 0, kStoreKey);
   for (TimeUs time = 27 * kSecond; time < 36 * kSecond; time += 430 * kMillisecond) {
     EXPECT_EQ(run_on_minimal_disks(job, {{100 * kMillisecond, FaultKind::kEmptyDisk, 0, 24 * kSecond},
                                          {time, FaultKind::kEmptyDisk, 0, kSecond}}),
@@ -290,7 +294,7 @@ TEST_P(AdmissionTest, JobKeepsTheInputsOfAPossibleRollback) {
 {{"name":"also","inputs":["join/o"],"outputs":["o"],"disk":10000000,"command":["task","also","o:1"]}}
 {{"name":"last","inputs":["grow/o","also/o","split/large"],"disk":1,"command":["task","last"]}})",
                            add_downloads(2));
-  const JobScenario job = take_job(0, 0);
+  const JobScenario job = take_job(0, 0, kStoreKey);
   for (TimeUs time = 6 * kSecond; time < 12 * kSecond; time += 100 * kMillisecond) {
     for (const uint32_t worker : {0, 1})
       EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}), "")
@@ -349,7 +353,7 @@ TEST_P(AdmissionTest, JobWhoseDownloadsFillTheDisksSurvivesALoss) {
     summaries.push_back(add_task({download}, summary_bytes, true));
   }
   add_long_task(fmt::to_string(fmt::join(summaries, ",")));
-  const JobScenario job = take_job(0, 0);
+  const JobScenario job = take_job(0, 0, kStoreKey);
   for (TimeUs time = 6 * kSecond; time < 16 * kSecond; time += 200 * kMillisecond) {
     for (const uint32_t worker : {0, 1})
       EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}), "")
@@ -401,7 +405,7 @@ TEST_P(AdmissionTest, JobThatAwaitsAWorkerKeepsItsHoldsWhileAnotherWaitsItsTurn)
   }
 }
 
-// The workers share a machine, so the job gives up second copies instead of waiting.
+// The workers share a machine, so the store protects the downloads.
 TEST_P(AdmissionTest, JobWithAStoreSurvivesALossAfterAShortage) {
   add_long_task(add_overlapping_downloads());
   const JobScenario job = take_job(0, 0, kStoreKey);
@@ -444,7 +448,7 @@ TEST_P(AdmissionTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnoth
   }
 }
 
-// The job is expected to mirror for its last downloads, until a task without a hint writes half of a disk.
+// The last downloads do not fit beside each other, and a task without a hint writes half of a disk.
 TEST_P(AdmissionTest, JobOnFullDisksKeepsTheCopiesOfIrreplaceableObjects) {
   const std::string first = add_task({}, 10 * kMegabyte, true);
   const std::string second = add_task({add_task({first}, 1, true)}, 10 * kMegabyte);
@@ -458,7 +462,7 @@ TEST_P(AdmissionTest, JobOnFullDisksKeepsTheCopiesOfIrreplaceableObjects) {
     rerun_mode_ = "consistent";
     output = add_task({output}, 1, true);
   }
-  const JobScenario job = take_job(0, 0);
+  const JobScenario job = take_job(0, 0, kStoreKey);
   for (const uint32_t worker : {0, 1})
     EXPECT_EQ(run_on_minimal_disks(job, {{40 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}}), "") << worker;
 }
@@ -554,7 +558,7 @@ TEST_P(AdmissionTest, CopyThatReleasesSpaceHasPriorityOnFullDisks) {
   add_pinned_task("never", R"("derived/b")", 1, 3, "never");
   add_pinned_task("later", R"("derived/b")", 1, 4);
   add_pinned_task("last", R"("unrelated/a","derived/a","never/a","later/a")", 1, 0, "consistent", 100'000);
-  JobScenario job = take_job(0, 0);
+  JobScenario job = take_job(0, 0, kStoreKey);
   job.has_minimal_disks = true;
   Scenario scenario = {.policy = GetParam(),
                        .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
