@@ -129,6 +129,7 @@ TEST_F(ProtectionTest, JobThatMirroredEvictsAnInputOnlyOnceItsDescendantsAreProt
   complete_downloads(orders);
   advance_time(60 * kSecond);
   EXPECT_THAT(assigned_attempts_[2], SizeIs(4));
+  EXPECT_LT(query_status(1).job_status().bytes_stored(), 2 * kSizeBytes);
 }
 
 }  // namespace
