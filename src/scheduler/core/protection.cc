@@ -5,6 +5,7 @@
 #include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/replication.h"
+#include "scheduler/core/shortage.h"
 #include "scheduler/core/state.h"
 #include "scheduler/core/tasks.h"
 
@@ -129,15 +130,20 @@ void update_protection_wait(State& state, Job& job) {
 
 std::string describe_protection_wait(const State& state, const Job& job) {
   const Protection best = state.protection.best;
-  if (!job.awaits_protection || job.counts.open_protected_task_count == 0 || job.is_stopped || !best.has_copy() ||
-      state.is_in_grace_period())
-    return "";
+  if (!job.awaits_protection || !best.has_copy() || state.is_in_grace_period()) return "";
   const bool has_two_workers = best.spread >= Spread::kTwoWorkers;
   const bool lacks_spread = best.spread < get_required_spread(state);
   const char* const missing_worker = !lacks_spread ? "a worker without --ephemeral"
                                      : state.options.protection_mode == ProtectionMode::kWorker
                                          ? "a second worker"
                                          : "a worker on a second machine";
+  if (job.counts.open_protected_task_count == 0 || job.is_stopped) {
+    if (!must_keep_outputs(state, job)) return "";
+    return fmt::format(
+        "its outputs with rerun=never are not protected until {} joins, and a `worker drain` of their holder waits for "
+        "that",
+        missing_worker);
+  }
   return fmt::format(
       "{} tasks with rerun=never wait for {}, because their outputs need two copies. Add one, submit the job with the "
       "key `store`, or accept the risk with `handoff scheduler --protect {}`",

@@ -76,7 +76,7 @@ void measure_protection(State& state);
 // Sets Job::awaits_protection, which keeps the tasks whose outputs could not be protected from starting.
 void update_protection_wait(State& state, Job& job);
 
-// Returns what the cluster lacks for the open tasks of `job`, or an empty string.
+// Returns what the cluster lacks for the open tasks or the retained outputs of `job`, or an empty string.
 std::string describe_protection_wait(const State& state, const Job& job);
 
 // Refuses a new job whose outputs need a store, because every worker is ephemeral.

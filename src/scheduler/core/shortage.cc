@@ -97,11 +97,20 @@ std::string describe_shortage(const State& state, const Job& job) {
                              : fmt::format("the outputs of {} cannot be recomputed and need two copies of {}", name,
                                            format_size(output_bytes));
   const DiskTotals disks = sum_disks(state);
+  // The totals mislead if most of the pool cannot take second copies.
+  const auto copy_capacity_bytes = static_cast<uint64_t>(state.protection.capacity_bytes);
+  const std::string copy_limit =
+      !job.tasks[task].is_ready && !job.is_upload(task) && copy_capacity_bytes < disks.pool_bytes / 3
+          ? fmt::format(
+                ". Only {} can take second copies, which need another failure domain and a worker without --ephemeral",
+                format_size(copy_capacity_bytes))
+          : "";
   return fmt::format(
-      "{}; {} workers hold {} that is still needed, with disk limits of {} in all and {} at most. Raise "
-      "--disk-limit, add workers, or submit the job with the key `store`",
+      "{}; {} workers hold {} that is still needed, with disk limits of {} in all and {} at most{}. Raise "
+      "--disk-limit{}",
       need, state.live_workers.size(), format_size(disks.used_bytes), format_size(disks.pool_bytes),
-      format_size(disks.largest_bytes));
+      format_size(disks.largest_bytes), copy_limit,
+      job.has_store() ? " or add workers" : ", add workers, or submit the job with the key `store`");
 }
 
 void fail_for_space(State& state, Job& job) {

@@ -81,6 +81,23 @@ TEST_F(ProtectionTest, JobThatPrecedesEphemeralWorkersWaitsAndSaysWhy) {
               testing::ElementsAre(HasSubstr("wait for a worker without --ephemeral")));
 }
 
+TEST_F(ProtectionTest, StatusSaysWhyTheDrainOfASecondHolderWaits) {
+  connect_workers();
+  submit_job(compile_json_lines(kJobText).value().graph);
+  advance_time(kSecond);
+  send_attempt_succeeded(2, {1, 0, 1}, {1000});
+  complete_downloads();
+  const auto has_note = testing::Contains(HasSubstr("not protected until a worker on a second machine joins"));
+  EXPECT_THAT(query_status(1).job_status().notes(), testing::Not(has_note));
+
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_drain_worker()->set_name("1");
+  scheduler_->handle_client_request(kClientConnection, request);
+  advance_time(kSecond);
+  EXPECT_THAT(query_status(1).job_status().notes(), has_note);
+}
+
 TEST_F(ProtectionTest, JobOfAnEarlierReleaseMayHaveBothCopiesOnEphemeralWorkers) {
   submit_job(compile_json_lines(kJobText).value().graph);
   restart_with_earlier_job(/*mirrors_outputs=*/false);
