@@ -65,9 +65,8 @@ void OrderHost::apply_effect(const DeleteStored& effect) {
     if (!effect.urls.empty()) HANDOFF_RETURN_IF_ERROR(check_store_marker(effect.urls.front()));
     HANDOFF_RETURN_IF_ERROR(storage_->remove_objects(effect.urls));
     if (!effect.results_url.empty()) {
-      // Nothing reads the results next, so the abort need not wait for uploads that are just completing.
       const ResultLocation location(*storage_, effect.results_url);
-      HANDOFF_RETURN_IF_ERROR(location.abort_lower_exports(effect.results_epoch + 1, /*lease_us=*/0).status());
+      HANDOFF_RETURN_IF_ERROR(location.abort_unfinished_exports(effect.results_epoch));
     }
     if (effect.prefix_url.empty()) return absl::OkStatus();
     HANDOFF_RETURN_IF_ERROR(check_store_marker(join_url(effect.prefix_url, "")));

@@ -117,6 +117,17 @@ absl::Status abort_intents(Storage& storage, std::string_view results_url, std::
   return read_records(storage, results_url, records);
 }
 
+absl::Status abort_planned_uploads(Storage& storage, std::string_view results_url,
+                                   std::span<const StoredRecord> records) {
+  if (!results_url.starts_with("s3://")) return absl::OkStatus();
+  return run_until_error(records.size(), kConcurrentFileCount, [&](size_t index) {
+    if (records[index].record.has_receipt()) return absl::OkStatus();
+    pb::ExportRecord marker;
+    HANDOFF_RETURN_IF_ERROR(read_message(storage, records[index].id.get_marker_url(results_url), &marker));
+    return abort_s3_export(storage, results_url, marker.intent());
+  });
+}
+
 absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids) {
   std::vector<std::string> urls;
   for (const ExportId& id : ids) urls.push_back(id.get_record_url(results_url));

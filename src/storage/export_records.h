@@ -21,7 +21,7 @@ struct ExportId {
   static ExportId from_task(std::string_view task_name, uint64_t epoch, uint64_t sequence);
   static ExportId from_receipt(const pb::ExportReceipt& receipt);
   std::string get_record_url(std::string_view results_url) const;
-  // The marker exists from before the intent until a bundle has the receipt. It saves a client the listing of all
+  // The marker exists from before the uploads until a bundle has the receipt. It saves a client the listing of all
   // records, which stay as fences.
   std::string get_marker_url(std::string_view results_url) const;
   auto operator<=>(const ExportId&) const = default;
@@ -53,6 +53,16 @@ absl::Status read_records(Storage& storage, std::string_view results_url, std::s
 // those records again, because an export may have finished first.
 absl::Status abort_intents(Storage& storage, std::string_view results_url, std::span<StoredRecord> records,
                            TimeUs lease_us);
+
+// Whether a later repetition of the operation may succeed.
+inline bool is_interruption(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsCancelled(status);
+}
+
+// Aborts every S3 upload to the paths that the markers of those `records` name which have no receipt. That includes the
+// uploads whose ids no intent has. If it hits a later export, that one is ordered again.
+absl::Status abort_planned_uploads(Storage& storage, std::string_view results_url,
+                                   std::span<const StoredRecord> records);
 
 // Also removes their markers, and the directories that become empty.
 absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids);

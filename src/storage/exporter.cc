@@ -20,19 +20,21 @@ class ExportProcedure {
   // An export writes its marker and its intent before it lists the others, and so does a submit with its epoch. Of two
   // that race, at least one therefore sees the other.
   absl::StatusOr<pb::ExportReceipt> run_steps() {
+    pb::ExportIntent plan;
+    HANDOFF_RETURN_IF_ERROR(staged_export_->plan_uploads(&plan));
+    HANDOFF_RETURN_IF_ERROR(context_.write_intent(plan, context_.id.get_marker_url(context_.results_url)));
     HANDOFF_RETURN_IF_ERROR(staged_export_->start_uploads(&intent_));
-    HANDOFF_RETURN_IF_ERROR(context_.storage.write_object(context_.id.get_marker_url(context_.results_url), ""));
-    pb::ExportRecord record;
-    *record.mutable_intent() = intent_;
-    HANDOFF_RETURN_IF_ERROR(write_record(&record));
+    HANDOFF_RETURN_IF_ERROR(context_.write_intent(intent_, get_record_url()));
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> obsolete_ids, abort_predecessors());
     HANDOFF_RETURN_IF_ERROR(staged_export_->write_contents());
     may_have_published_ = true;
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> versions, staged_export_->publish_results());
+    // Nobody looks for the uploads of an export that has a receipt.
+    if (const absl::Status status = staged_export_->abort_orphaned_uploads(); is_interruption(status)) return status;
+    pb::ExportRecord record;
     *record.mutable_receipt() = make_receipt(versions);
-    HANDOFF_RETURN_IF_ERROR(write_record(&record));
+    HANDOFF_RETURN_IF_ERROR(context_.write_record(record, get_record_url()));
     remove_records(context_.storage, context_.results_url, obsolete_ids).IgnoreError();
-    staged_export_->abort_orphaned_uploads().IgnoreError();
     return record.receipt();
   }
 
@@ -49,16 +51,18 @@ class ExportProcedure {
     const absl::Status abort_status = is_s3_ ? abort_s3_export(context_.storage, context_.results_url, intent_)
                                              : abort_file_export(context_.results_url, context_.id, intent_);
     // Once a result may have changed, the intent must keep fencing the lower exports.
-    if (abort_status.ok() && !may_have_published_)
+    if (!abort_status.ok() || may_have_published_) return status;
+    if (is_s3_ && is_interruption(status)) {
+      // The marker stays, because it names the paths of the uploads whose ids have not arrived.
+      context_.storage.remove_objects(std::array{get_record_url()}).IgnoreError();
+    } else {
       remove_records(context_.storage, context_.results_url, {&context_.id, 1}).IgnoreError();
+    }
     return status;
   }
 
  private:
-  absl::Status write_record(pb::ExportRecord* record) const {
-    record->set_format_version(kExportFormatVersion);
-    return context_.storage.write_object(context_.id.get_record_url(context_.results_url), record->SerializeAsString());
-  }
+  std::string get_record_url() const { return context_.id.get_record_url(context_.results_url); }
 
   // Returns the exports whose records are obsolete once this one has its receipt: aborted ones, which would make the
   // next submit wait for a lease, and those of earlier epochs, which a manifest has.
@@ -97,8 +101,8 @@ class ExportProcedure {
 
   ExportContext context_;
   const bool is_s3_;
-  const std::unique_ptr<StagedExport> staged_export_;
   pb::ExportIntent intent_;
+  const std::unique_ptr<StagedExport> staged_export_;
   bool may_have_published_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "base/sleep.h"
 #include "storage/export_records.h"
 #include "storage/parallel_calls.h"
 #include "storage/url.h"
@@ -91,7 +92,23 @@ absl::StatusOr<std::vector<pb::ExportReceipt>> ResultLocation::abort_lower_expor
                                                                                    uint64_t min_epoch) const {
   HANDOFF_ASSIGN_OR_RETURN(std::vector<StoredRecord> records, read_marked_records(storage_, url_, 0, epoch));
   HANDOFF_RETURN_IF_ERROR(abort_intents(storage_, url_, records, lease_us));
+  HANDOFF_RETURN_IF_ERROR(abort_planned_uploads(storage_, url_, records));
   return collect_receipts(storage_, url_, std::move(records), min_epoch, epoch);
+}
+
+absl::Status ResultLocation::abort_unfinished_exports(uint64_t last_epoch) const {
+  // A request of a killed or cancelled export may start an upload after the first pass.
+  constexpr TimeUs kLateRequestUs = 5 * kSecond;
+  for (const bool is_last_pass : {false, true}) {
+    HANDOFF_ASSIGN_OR_RETURN(std::vector<StoredRecord> records, read_marked_records(storage_, url_, 0, last_epoch + 1));
+    // Nothing reads the results next, so the abort need not wait for uploads that are just completing.
+    HANDOFF_RETURN_IF_ERROR(abort_intents(storage_, url_, records, /*lease_us=*/0));
+    HANDOFF_RETURN_IF_ERROR(abort_planned_uploads(storage_, url_, records));
+    const auto has_receipt = [](const StoredRecord& stored) { return stored.record.has_receipt(); };
+    if (is_last_pass || !url_.starts_with("s3://") || std::ranges::all_of(records, has_receipt)) break;
+    sleep_unless_stopped(CancellationScope::get_token(), kLateRequestUs);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<pb::ExportReceipt>> ResultLocation::read_receipts(uint64_t min_epoch) const {

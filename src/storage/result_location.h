@@ -26,6 +26,9 @@ class ResultLocation {
   absl::StatusOr<std::vector<pb::ExportReceipt>> abort_lower_exports(uint64_t epoch, TimeUs lease_us,
                                                                      uint64_t min_epoch = 0) const;
 
+  // Aborts the exports up to `last_epoch` that have no receipt, with their uploads, after their job has ended.
+  absl::Status abort_unfinished_exports(uint64_t last_epoch) const;
+
   // Returns the receipts of the epochs from `min_epoch` on, sorted by epoch, journal position and sequence. A task may
   // have several. Writes nothing. A record in an unknown format is kUnimplemented.
   absl::StatusOr<std::vector<pb::ExportReceipt>> read_receipts(uint64_t min_epoch = 0) const;

@@ -26,10 +26,15 @@ class S3Export final : public StagedExport {
  public:
   explicit S3Export(const ExportContext& context) : context_(context), client_(*context.storage.get_s3_client()) {}
 
-  absl::Status start_uploads(pb::ExportIntent* intent) override {
-    backup_name_ = intent->backup_name();
+  absl::Status plan_uploads(pb::ExportIntent* plan) override {
     for (int index = 0; index < context_.order.results_size(); ++index) HANDOFF_RETURN_IF_ERROR(add_objects(index));
     std::ranges::sort(objects_, {}, &Object::path);
+    for (const Object& object : objects_) plan->add_uploads()->set_path(object.path);
+    return absl::OkStatus();
+  }
+
+  absl::Status start_uploads(pb::ExportIntent* intent) override {
+    intent_ = intent;
     const absl::Status status = run_until_error(objects_.size(), kSmallRequestConcurrency, [&](size_t index) {
       Object& object = objects_[index];
       HANDOFF_ASSIGN_OR_RETURN(object.upload,
@@ -54,9 +59,7 @@ class S3Export final : public StagedExport {
   }
 
   absl::StatusOr<std::vector<std::string>> publish_results() override {
-    HANDOFF_RETURN_IF_ERROR(run_until_error(context_.order.results_size(), kConcurrentFileCount, [&](size_t index) {
-      return clear_path(context_.order.results(index).path());
-    }));
+    HANDOFF_RETURN_IF_ERROR(clear_paths());
     std::vector<ObjectInfo> entries(objects_.size());
     HANDOFF_RETURN_IF_ERROR(run_until_error(objects_.size(), kSmallRequestConcurrency, [&](size_t index) {
       HANDOFF_ASSIGN_OR_RETURN(entries[index], objects_[index].upload->complete_upload());
@@ -91,6 +94,12 @@ class S3Export final : public StagedExport {
     int descriptor = -1;
     ArchiveMember member;
     std::optional<S3Upload> upload;
+  };
+
+  struct Backup {
+    ObjectInfo occupant;
+    std::string url;        // Empty if no copy remains to be made.
+    std::string taken_url;  // That of the last copy which was aborted.
   };
 
   std::string get_url(std::string_view path) const { return join_url(context_.results_url, path); }
@@ -144,20 +153,51 @@ class S3Export final : public StagedExport {
     return occupants;
   }
 
-  // Only copies, because a completion replaces the object atomically, and a deletion could hit a successor's object.
-  absl::Status back_up_object(const ObjectInfo& occupant) const {
+  // Sets backup->url, unless the occupant has the bytes that replace it.
+  absl::Status plan_backup(Backup* backup) const {
+    const ObjectInfo& occupant = backup->occupant;
     if (const Object* object = find_object(occupant.name);
         object != nullptr && object->member.digest.size_bytes == occupant.size_bytes) {
       HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest,
                                hash_stored_result(context_.storage, context_.results_url, {occupant.name}));
       if (digest == object->member.digest) return absl::OkStatus();
     }
+    HANDOFF_ASSIGN_OR_RETURN(
+        backup->url, choose_backup_url(context_.storage, context_.results_url, intent_->backup_name(), occupant.name));
+    return absl::OkStatus();
+  }
+
+  absl::Status copy_backup(Backup* backup) const {
+    const absl::Status status = copy_object(client_, get_url(backup->occupant.name), backup->occupant, backup->url);
+    // If the reply to its start was lost, the copy has started another upload.
+    if (const absl::Status abort_status = abort_listed_uploads(client_, backup->url); is_interruption(abort_status))
+      return abort_status;
     // A superseded export may take the same URL meanwhile, and the next one is then free.
-    for (std::string taken_url;;) {
-      HANDOFF_ASSIGN_OR_RETURN(const std::string backup_url,
-                               choose_backup_url(context_.storage, context_.results_url, backup_name_, occupant.name));
-      const absl::Status status = copy_object(client_, get_url(occupant.name), occupant, backup_url);
-      if (!absl::IsAborted(status) || std::exchange(taken_url, backup_url) == backup_url) return status;
+    if (absl::IsAborted(status) && backup->taken_url != backup->url) {
+      backup->taken_url = backup->url;
+      return absl::OkStatus();
+    }
+    backup->url.clear();
+    return status;
+  }
+
+  // Only copies, because a completion replaces the object atomically, and a deletion could hit a successor's object.
+  // The intent names each copy before it starts, so that whoever aborts this export finds its upload.
+  absl::Status back_up_objects(std::vector<Backup> backups) {
+    const auto is_done = [](const Backup& backup) { return backup.url.empty(); };
+    while (true) {
+      HANDOFF_RETURN_IF_ERROR(run_until_error(backups.size(), kConcurrentFileCount, [&](size_t index) {
+        backups[index].url.clear();
+        return plan_backup(&backups[index]);
+      }));
+      std::erase_if(backups, is_done);
+      if (backups.empty()) return absl::OkStatus();
+      for (const Backup& backup : backups)
+        intent_->add_uploads()->set_path(backup.url.substr(context_.results_url.size()));
+      HANDOFF_RETURN_IF_ERROR(context_.write_intent(*intent_, context_.id.get_record_url(context_.results_url)));
+      HANDOFF_RETURN_IF_ERROR(run_until_error(backups.size(), kConcurrentFileCount,
+                                              [&](size_t index) { return copy_backup(&backups[index]); }));
+      std::erase_if(backups, is_done);
     }
   }
 
@@ -179,27 +219,34 @@ class S3Export final : public StagedExport {
     return absl::OkStatus();
   }
 
-  absl::Status clear_path(const std::string& path) const {
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> occupants, list_occupants(path));
-    if (!context_.order.discards_replaced() &&
-        !context_.own_versions.contains({path, compute_version(occupants, path)})) {
-      const absl::Status status = run_until_error(occupants.size(), kConcurrentFileCount,
-                                                  [&](size_t index) { return back_up_object(occupants[index]); });
-      // A user or a successor has changed an occupant.
-      if (absl::IsNotFound(status) || absl::IsFailedPrecondition(status))
-        return replace_code(status, absl::StatusCode::kAborted);
-      HANDOFF_RETURN_IF_ERROR(status);
-    }
+  absl::Status clear_paths() {
+    std::vector<std::vector<ObjectInfo>> occupants(context_.order.results_size());
+    HANDOFF_RETURN_IF_ERROR(run_until_error(occupants.size(), kConcurrentFileCount, [&](size_t index) {
+      HANDOFF_ASSIGN_OR_RETURN(occupants[index], list_occupants(context_.order.results(index).path()));
+      return absl::OkStatus();
+    }));
+    std::vector<Backup> backups;
     std::vector<std::string> surplus_urls;
-    for (const ObjectInfo& occupant : occupants) {
-      if (find_object(occupant.name) == nullptr) surplus_urls.push_back(get_url(occupant.name));
+    for (size_t index = 0; index < occupants.size(); ++index) {
+      const std::string& path = context_.order.results(index).path();
+      const bool needs_backup = !context_.order.discards_replaced() &&
+                                !context_.own_versions.contains({path, compute_version(occupants[index], path)});
+      for (const ObjectInfo& occupant : occupants[index]) {
+        if (needs_backup) backups.push_back({occupant});
+        if (find_object(occupant.name) == nullptr) surplus_urls.push_back(get_url(occupant.name));
+      }
     }
+    const absl::Status status = back_up_objects(std::move(backups));
+    // A user or a successor has changed an occupant.
+    if (absl::IsNotFound(status) || absl::IsFailedPrecondition(status))
+      return replace_code(status, absl::StatusCode::kAborted);
+    HANDOFF_RETURN_IF_ERROR(status);
     return remove_surplus_objects(surplus_urls);
   }
 
   const ExportContext& context_;
   S3Client& client_;
-  std::string backup_name_;
+  pb::ExportIntent* intent_ = nullptr;
   std::vector<Object> objects_;  // Sorted by path.
 };
 
@@ -212,7 +259,11 @@ std::unique_ptr<StagedExport> make_s3_export(const ExportContext& context) {
 absl::Status abort_s3_export(Storage& storage, std::string_view results_url, const pb::ExportIntent& intent) {
   return run_until_error(intent.uploads_size(), kSmallRequestConcurrency, [&](size_t index) {
     const pb::ExportIntent::Upload& upload = intent.uploads(index);
-    return abort_upload(*storage.get_s3_client(), join_url(results_url, upload.path()), upload.upload_id());
+    const std::string url = join_url(results_url, upload.path());
+    if (!upload.upload_id().empty()) return abort_upload(*storage.get_s3_client(), url, upload.upload_id());
+    // Such an upload publishes no result, so an invalid path or a refused listing must not block a successor.
+    const absl::Status status = abort_listed_uploads(*storage.get_s3_client(), url);
+    return is_interruption(status) ? status : absl::OkStatus();
   });
 }
 

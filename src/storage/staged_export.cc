@@ -19,6 +19,17 @@ absl::Status ExportContext::verify_replica(size_t result_index) const {
       .read_remaining_blocks([](std::string_view) { return absl::OkStatus(); });
 }
 
+absl::Status ExportContext::write_record(pb::ExportRecord record, const std::string& url) const {
+  record.set_format_version(kExportFormatVersion);
+  return storage.write_object(url, record.SerializeAsString());
+}
+
+absl::Status ExportContext::write_intent(const pb::ExportIntent& intent, const std::string& url) const {
+  pb::ExportRecord record;
+  *record.mutable_intent() = intent;
+  return write_record(std::move(record), url);
+}
+
 // A submit removes the records of an epoch only after it has created a higher one, so the epochs are listed last.
 absl::StatusOr<std::vector<ExportId>> ExportContext::check_fence() const {
   const auto describe_successor = [&](const std::string& url) {

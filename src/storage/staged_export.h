@@ -21,6 +21,8 @@ struct ExportContext {
   FileDigest get_digest(size_t result_index) const;
   // Returns kDataLoss unless the replica has its digest. Leaves its descriptor at offset 0.
   absl::Status verify_replica(size_t result_index) const;
+  absl::Status write_record(pb::ExportRecord record, const std::string& url) const;
+  absl::Status write_intent(const pb::ExportIntent& intent, const std::string& url) const;
   // Returns kAborted if a higher export or epoch exists, and otherwise the lower exports of the task.
   absl::StatusOr<std::vector<ExportId>> check_fence() const;
 };
@@ -30,7 +32,10 @@ class StagedExport {
  public:
   virtual ~StagedExport() = default;
 
-  // Creates what can be aborted, and adds it to `intent`, also if it fails midway. Writes no result's bytes.
+  // Adds the paths of the uploads that start_uploads will create to `plan`.
+  virtual absl::Status plan_uploads(pb::ExportIntent* /*plan*/) { return absl::OkStatus(); }
+  // Creates what can be aborted, and adds it to `intent`, also if it fails midway. Writes no result's bytes. `intent`
+  // must outlive this object, because publish_results adds the uploads of its backups.
   virtual absl::Status start_uploads(pb::ExportIntent* intent) = 0;
   // Writes the bytes where no reader sees them.
   virtual absl::Status write_contents() = 0;

@@ -91,3 +91,44 @@ def test_cancel_removes_the_incomplete_uploads_of_a_killed_worker(
     assert bucket.list_incomplete_uploads()
     cluster.start_worker()
     wait_until(lambda: not bucket.list_incomplete_uploads(), "the uploads are aborted", timeout=30)
+
+
+def make_single_job(text: str) -> str:
+    return f"[tasks.t]\ncommand = 'echo {text} > out/x'\noutputs = ['x']\nresults = ['x']\n"
+
+
+def test_cancel_removes_an_upload_whose_id_no_worker_knows(
+    bucket: Bucket, start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(worker_count=1)
+    bucket.proxy.faults = [Fault("lose_reply", r"^POST .*/t/x\?uploads")]
+    job_id = cluster.submit(make_single_job("new"), "--results", f"{bucket.url}/results")
+    wait_until(bucket.list_incomplete_uploads)
+    cluster.run("cancel", job_id)
+    wait_until(lambda: not bucket.list_incomplete_uploads(), "the uploads are aborted", timeout=30)
+
+
+def test_lost_reply_leaves_no_upload_of_a_backup(bucket: Bucket, cluster: Cluster) -> None:
+    url = f"{bucket.url}/results"
+    cluster.run("run", cluster.write_job(make_single_job("old")), "--results", url)
+    bucket.proxy.faults = [fault := Fault("lose_reply", r"^POST .*/replaced/.*\?uploads", count=1)]
+    cluster.run("run", cluster.write_job(make_single_job("new")), "--results", url, "--resume")
+    assert (fault.hit_count, bucket.list_incomplete_uploads()) == (1, [])
+    assert list(bucket.read_tree("results/.handoff/replaced/").values()) == ["old\n"]
+
+
+def test_cancel_removes_the_backup_upload_of_a_killed_worker(
+    bucket: Bucket, start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(worker_count=1)
+    url = f"{bucket.url}/results"
+    cluster.run("run", cluster.write_job(make_single_job("old")), "--results", url)
+    bucket.proxy.faults = [fault := Fault("hold", "^PUT .*/replaced/.*partNumber")]
+    job_id = cluster.submit(make_single_job("new"), "--results", url, "--resume")
+    wait_until(lambda: fault.hit_count > 0, "the backup copies a part")
+    cluster.workers["worker-0"].kill()
+    cluster.wait_for_workers(["worker-0"], "lost")
+    cluster.run("cancel", job_id)
+    bucket.proxy.faults = []
+    cluster.start_worker()
+    wait_until(lambda: not bucket.list_incomplete_uploads(), "the uploads are aborted", timeout=30)

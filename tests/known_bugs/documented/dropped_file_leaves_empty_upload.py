@@ -1,4 +1,5 @@
-"""If a worker dies before the intent of an S3 export and the job is then cancelled, its upload without parts stays.
+"""If a worker dies before the intent of an S3 export and the rerun's directory lacks a file, that file's upload
+without parts stays until the next submit.
 
 With --control, the worker dies after it has written the intent.
 """
@@ -17,16 +18,17 @@ def show_bug(cluster):
     with contextlib.closing(S3Server("minio", cluster.directory / "minio")) as server:
         bucket = Bucket(server)
         cluster.environment |= bucket.environment
-        hold = Fault("hold", "partNumber" if IS_CONTROL else "^PUT .*/pending/")
+        hold = Fault("hold", "partNumber" if IS_CONTROL else "^PUT .*/exports/")
         bucket.proxy.faults = [hold]
         cluster.start_scheduler("--lease", "1s")
         worker = cluster.start_worker()
-        job_id = cluster.submit([make_task("align", "echo a > out/x")], "--results", bucket.url)
+        task = make_task("align", "mkdir out/x; echo a > out/x/$HANDOFF_ATTEMPT")
+        job_id = cluster.submit([task], "--results", bucket.url)
         wait_until(lambda: hold.hit_count, "the export is blocked")
         worker.kill()
-        cluster.run("cancel", job_id)
         bucket.proxy.faults = []
         cluster.start_worker()
+        cluster.run("wait", job_id)
         holds_within(lambda: not bucket.list_incomplete_uploads(), 30)
         return bucket.list_incomplete_uploads()
 
