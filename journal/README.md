@@ -122,6 +122,7 @@ describes the present.
 | [simulator-bugs](simulator-bugs.md) | The bugs that it found |
 | [planted-bugs](planted-bugs.md) | Whether it finds bugs that were added on purpose |
 | [history-checker](history-checker.md) | Checking the promises against recorded histories |
+| [bucket-history](bucket-history.md) | Checking storage against recorded histories, and the uploads that it found left behind |
 | [fault-tests](fault-tests.md) | What the fault tests found |
 | [fault-runs](fault-runs.md) | The checker's runs on real machines, and the soak tests |
 | [fresh-install](fresh-install.md) | A fresh Debian, the systemd units, and the files of earlier releases |

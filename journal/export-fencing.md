@@ -46,6 +46,7 @@ An upload starts before the intent that names it. In a job with 120 results and 
 after the job had finished, and 7 to 15 with a proxy that also lost replies. So an export ends by listing the uploads of each of its keys. If
 it finds any, it waits for one lease and aborts them, unless a successor has appeared. That costs an eleventh request per small result,
 and left none in the same four runs. Writing the marker first would show a dead predecessor with one request per task, but not a lost reply.
+It is written first too, for [cancelled jobs](bucket-history.md).
 
 ## A worker that sees another location
 

@@ -66,14 +66,7 @@ class Chaos:
 
     def run(self) -> History:
         cluster, options = self._cluster, self._options
-        cluster.start_scheduler(*SCHEDULER_ARGUMENTS, *options.scheduler_option)
-        names = [f"w{index}" for index in range(options.worker_count)]
-        for name in names:
-            self._start_worker(name)
-        cluster.wait_for_workers(names)
-        # Each set of targets has one fault at a time, and the faults of different sets overlap.
-        target_sets = {"scheduler": [[SCHEDULER]], "workers": [names[1::2], names[2::2]]}
-        selected = [targets for kind in options.targets for targets in target_sets[kind]]
+        selected = self._start_cluster()
         environment = {**cluster.environment, "HANDOFF_ACCESS": str(cluster.create_control_link("client"))}
         with ThreadPoolExecutor(len(selected) + len(MEMBERS) + 1) as pool:
             futures = [pool.submit(self._inject_faults, targets) for targets in selected]
@@ -92,6 +85,17 @@ class Chaos:
         history = cluster.finish_history()
         history.has_tight_disks = options.tight_disk_limit is not None
         return history
+
+    def _start_cluster(self) -> list[list[str]]:
+        """Returns the sets of targets. Each has one fault at a time, and the faults of different sets overlap."""
+        cluster, options = self._cluster, self._options
+        cluster.start_scheduler(*SCHEDULER_ARGUMENTS, *options.scheduler_option)
+        names = [f"w{index}" for index in range(options.worker_count)]
+        for name in names:
+            self._start_worker(name)
+        cluster.wait_for_workers(names)
+        target_sets = {"scheduler": [[SCHEDULER]], "workers": [names[1::2], names[2::2]]}
+        return [targets for kind in options.targets for targets in target_sets[kind]]
 
     def _start_worker(self, name: str) -> None:
         disk_limits = (LARGE_DISK_LIMIT, self._options.tight_disk_limit or SMALL_DISK_LIMIT, SMALL_DISK_LIMIT)
@@ -163,13 +167,13 @@ class Chaos:
                 record_usage(cluster.history_directory, name, **usage)
 
 
-def parse_arguments(arguments: list[str]) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def make_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=Path, help="a new directory for the cluster and its history")
     parser.add_argument("--worker-count", type=int, default=5, help="at least 3")
     parser.add_argument("--tight-disk-limit", type=int, help="the disk limit of every third worker, in bytes")
     parser.add_argument("--link-rate", type=float, default=8e6, help="bytes per second that a worker's data port sends")
-    parser.add_argument("--targets", nargs="+", choices=["scheduler", "workers"], default=["scheduler", "workers"])
+    parser.add_argument("--targets", nargs="*", choices=["scheduler", "workers"], default=["scheduler", "workers"])
     parser.add_argument("--gap-seconds", type=float, default=2, help="mean time between the faults of a set of workers")
     parser.add_argument(
         "--scheduler-gap-factor", type=float, default=3, help="the same for the scheduler, as a multiple"
@@ -177,6 +181,11 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--schedulers", type=int, choices=[1, 3], default=1, help="3 for a group")
     parser.add_argument("--scheduler-option", action="append", default=[], help="passed on; repeatable")
     add_load_arguments(parser)
+    return parser
+
+
+def parse_arguments(arguments: list[str]) -> argparse.Namespace:
+    parser = make_parser(__doc__)
     add_requirement_argument(parser)
     return parser.parse_args(arguments)
 
