@@ -139,6 +139,7 @@ describes the present.
 | [fix-costs](fix-costs.md) | The time that the fixes after 0.4.0 cost |
 | [restored-checks](restored-checks.md) | The tests and bounds that were made as strict as before |
 | [code-review-changed-checks](code-review-changed-checks.md) | A model's review of the tests and checkers that the fixes after 0.4.0 changed |
+| [code-review-rule-checks](code-review-rule-checks.md) | A model's review of the tests and checkers that the rules after 0.5.0 changed |
 
 ## Bugs
 

@@ -30,7 +30,8 @@ machine that was paused can still finish a write after its lease, so a returning
 
 **A loss needs a second worker.** A worker without the mount of a `file://` store, or with faulty memory, reports the same as a real
 loss, and the stored copy may be the only one. A checksum mismatch of a download that a peer had started counts for nothing: two
-workers that had the same corrupt source would otherwise confirm each other.
+workers that had the same corrupt source would otherwise confirm each other. That was not enough: one worker without the mount, or two, cost a `never`
+output its only copy within 0.2 s. So the last copy of what cannot be recomputed is retried for the absence timeout, with a note in the status.
 
 **Failures are kept per job, worker and kind of work.** One back-off per job would let a worker without credentials delay all the
 others, and a full store would delay exports. After two failures, the object goes to a worker that has not failed. In a general
