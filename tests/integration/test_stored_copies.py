@@ -103,7 +103,7 @@ def test_refusal_is_shown_and_only_delays_a_never_output(
 def test_missing_and_differing_stored_copies_are_recomputed(
     bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path, results: Path
 ) -> None:
-    cluster = start_cluster(worker_count=1, worker_arguments=["--ephemeral", "--drain-timeout", "2s"])
+    cluster = start_cluster(worker_count=1, worker_arguments=["--ephemeral", "--drain-timeout", "8s"])
     job_id = cluster.submit(make_cohort_job(bucket.url, tmp_path / "gate"))
     wait_for_alignments(cluster, job_id)
     cluster.workers["worker-0"].process.send_signal(signal.SIGTERM)
