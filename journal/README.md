@@ -111,6 +111,7 @@ describes the present.
 | [namespace-benchmark](namespace-benchmark.md) | Benchmarks with limited links on one machine |
 | [full-campaign](full-campaign.md) | The runs of the full campaign on real machines |
 | [time-use](time-use.md) | Where the time of the full campaign goes while workers are lost |
+| [fleet-measurement](fleet-measurement.md) | Measuring changing fleets and mass events |
 | [client-timing](client-timing.md) | The commands on inputs that nobody tuned for |
 | [simulator-calibration](simulator-calibration.md) | The simulator against real machines |
 
