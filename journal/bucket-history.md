@@ -28,4 +28,5 @@ No key had wrong bytes. But 3 of the first 14 runs with faults left incomplete u
 Rewriting the intent for each backup was rejected, because it is quadratic in the files of a directory. A marker for each upload, as in the
 store, would cost two requests per file. The cleanup makes a second pass after 5 s, for a request that was in flight at the cancel.
 
-An upload still remains until the next submit if its worker died before the intent and the job finishes without that key.
+An upload still remains until the next submit if its worker died before the intent and the job finishes without that key,
+or if the request that starts it takes effect after the second pass. Both are in `tests/known_bugs`.

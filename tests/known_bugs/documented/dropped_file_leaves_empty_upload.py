@@ -18,13 +18,13 @@ def show_bug(cluster):
     with contextlib.closing(S3Server("minio", cluster.directory / "minio")) as server:
         bucket = Bucket(server)
         cluster.environment |= bucket.environment
-        hold = Fault("hold", "partNumber" if IS_CONTROL else "^PUT .*/exports/")
-        bucket.proxy.faults = [hold]
+        fault = Fault("error", "partNumber" if IS_CONTROL else "^PUT .*/exports/")
+        bucket.proxy.faults = [fault]
         cluster.start_scheduler("--lease", "1s")
         worker = cluster.start_worker()
         task = make_task("align", "mkdir out/x; echo a > out/x/$HANDOFF_ATTEMPT")
         job_id = cluster.submit([task], "--results", bucket.url)
-        wait_until(lambda: hold.hit_count, "the export is blocked")
+        wait_until(lambda: fault.hit_count, "the export is blocked")
         worker.kill()
         bucket.proxy.faults = []
         cluster.start_worker()
