@@ -86,3 +86,9 @@ with a `file://` results URL. Those are single runs on a machine with a load of 
 | An outage counts as the loss of a stored copy | 121 |
 | A restart forgets the prefixes of ended jobs | 785 |
 | The answer to an export of earlier bytes delivers the new ones | None within 50 s of seeds. `StorageTest.ExportOfReplacedBytesDeliversNothing` covers that order of events |
+
+## A missing mount is no loss
+
+Workers without the mount of a `file://` store made the scheduler give up the only copy of a `never` output within 0.2 s. Waiting for the absence
+timeout only moved that loss to ten minutes. Now a worker reports a copy as missing only if it sees `.handoff-store`, and otherwise reports an outage.
+The cost is that a job whose whole store was deleted waits, with a note, until that directory exists again.

@@ -4,6 +4,7 @@
 
 #include "base/archive.h"
 #include "storage/source_version.h"
+#include "storage/store_marker.h"
 #include "storage/url.h"
 #include "transfer/incoming_file.h"
 
@@ -57,6 +58,9 @@ absl::Status download_stored_copy(Storage& storage, const StartDownload& request
   const absl::Status status =
       is_tree ? download_tree(storage, request, path) : download_file(storage, request, path, on_progress);
   if (!status.ok()) ::unlink(path.c_str());
+  // A worker without the store's mount cannot tell whether the copy exists.
+  if (absl::IsNotFound(status) && !request.is_source_result)
+    HANDOFF_RETURN_IF_ERROR(check_store_marker(request.source_url));
   return status;
 }
 

@@ -1,6 +1,6 @@
 """Workers that do not find the stored copy of an output with rerun=never may only lack the store's mount."""
 
-import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -24,20 +24,25 @@ def store_never_output(cluster: Cluster, store: Path) -> int:
 def test_never_output_survives_workers_without_the_mount(
     start_cluster: Callable[..., Cluster], tmp_path: Path, results: Path, worker_count: int
 ) -> None:
-    cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease=1s"])
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease=1s", "--missing-input-timeout=20ms"])
     store = tmp_path / "store"
     job_id = store_never_output(cluster, store)
     unmounted_store = store.rename(tmp_path / "unmounted")
     workers = [cluster.start_worker("--ephemeral", "--resource", "license=1") for _ in range(worker_count)]
-    wait_until(
-        lambda: (
-            cluster.get_status(job_id)["state"] == "failed"
-            or all(cluster.read_log(worker.name).count("No such file") >= 3 for worker in workers)
-        ),
-        "each worker has tried three times",
-    )
+
+    def count_tries() -> int:
+        return min(cluster.read_log(worker.name).count(str(store)) for worker in workers)
+
+    def wait_for_tries(try_count: int) -> None:
+        wait_until(lambda: cluster.get_status(job_id)["state"] == "failed" or count_tries() >= try_count, "each tries")
+
+    wait_for_tries(1)
+    time.sleep(1)  # Longer than the absence timeout.
+    wait_for_tries(count_tries() + 2)
     assert cluster.get_status(job_id)["state"] == "running"
-    wait_until(lambda: any("No such file" in note for note in cluster.get_status(job_id)["notes"]), "a note says why")
+    wait_until(
+        lambda: any("does not see it" in note for note in cluster.get_status(job_id)["notes"]), "a note says why"
+    )
     unmounted_store.rename(store)
     cluster.run("collect", job_id, "--results", results)
     assert read_tree(results) == {"read/x": "data\n"}
@@ -48,7 +53,8 @@ def test_job_fails_if_the_copy_stays_missing_for_the_absence_timeout(
 ) -> None:
     cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease=1s", "--missing-input-timeout=20ms"])
     job_id = store_never_output(cluster, tmp_path / "store")
-    shutil.rmtree(tmp_path / "store")
+    (copy_path,) = (tmp_path / "store").glob("*/*")
+    copy_path.unlink()
     cluster.start_worker("--ephemeral", "--resource", "license=1")
     cluster.run("wait", job_id, exit_code=1)
     assert "input acquire/x has replica_count=0" in str(cluster.get_status(job_id)["errors"])
