@@ -30,3 +30,7 @@ store, would cost two requests per file. The cleanup makes a second pass after 5
 
 An upload still remains until the next submit if its worker died before the intent and the job finishes without that key,
 or if the request that starts it takes effect after the second pass. Both are in `tests/known_bugs`.
+
+After the fixes, one run of over 30 left such an upload in a finished job (`--seed 304 --duration 25 --outages storage --targets workers
+--gap-seconds 1 --job-count 4 --latency 0.4`). The request that started it arrived after the successor's listing, from a worker that had been
+paused, and no abort followed. A finished job gets no cleanup of its results URL. Ordering one whenever an export was cancelled would cover this case.
