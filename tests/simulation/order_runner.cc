@@ -25,7 +25,7 @@ void OrderRunner::finish_order(worker::OrderKey key, Answer::Failure failure, co
   });
 }
 
-void OrderRunner::send_request(worker::OrderKey key, const std::string& url, Action on_accepted) {
+void OrderRunner::send_request(worker::OrderKey key, const std::string& url, const Action& on_accepted) {
   if (orders_[key].is_cancelled) return finish_order(key, Answer::FAILURE_UNAVAILABLE, url + ": cancelled");
   const TimeUs latency_us = world_.network.draw_latency(host_.machine.node, world_.network.get_store_node());
   host_.process->schedule_action(latency_us, [=, this] {
@@ -38,7 +38,7 @@ void OrderRunner::send_request(worker::OrderKey key, const std::string& url, Act
 }
 
 void OrderRunner::upload_replica(worker::OrderKey key, const ObjectId& id, const std::string& url,
-                                 Action on_completed) {
+                                 const Action& on_completed) {
   Order& order = orders_[key];
   const auto file = host_.machine.disk.files.find(id);
   if (order.is_cancelled || file == host_.machine.disk.files.end() || !file->second.is_complete) {

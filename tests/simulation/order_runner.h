@@ -31,9 +31,9 @@ class OrderRunner {
   };
 
   // Calls `on_accepted` when the store executes the request, and otherwise fails the order.
-  void send_request(worker::OrderKey key, const std::string& url, Action on_accepted);
+  void send_request(worker::OrderKey key, const std::string& url, const Action& on_accepted);
   // Sends the bytes of a replica, and then the request that completes the upload, for which it calls `on_completed`.
-  void upload_replica(worker::OrderKey key, const ObjectId& id, const std::string& url, Action on_completed);
+  void upload_replica(worker::OrderKey key, const ObjectId& id, const std::string& url, const Action& on_completed);
   // Writes the results from `index` on, and then the receipt.
   void export_results(const worker::ExportResults& effect, int index);
   // Returns false after it has failed the order because of a higher intent or epoch.
