@@ -7,6 +7,7 @@
 
 #include "../base/test_support.h"
 #include "runtime/replica_host.h"
+#include "storage/store_marker.h"
 
 namespace handoff::worker {
 namespace {
@@ -79,7 +80,11 @@ class UrlDownloadTest : public testing::Test {
 };
 
 TEST_F(UrlDownloadTest, TellsAMissingCopyFromADifferentOneAndLeavesNoFile) {
-  download_from_url(get_file_url() + "-absent");
+  const std::string store_url = get_file_url() + "-store";
+  download_from_url(store_url + "/token/absent");
+  EXPECT_EQ(wait_for_event<DownloadFailed>().cause, pb::FetchFailed::CAUSE_UNREACHABLE);  // The mount is missing.
+  ASSERT_OK(create_store_marker(store_url));
+  download_from_url(store_url + "/token/absent");
   EXPECT_EQ(wait_for_event<DownloadFailed>().cause, pb::FetchFailed::CAUSE_NOT_FOUND);
   for (const std::string& bytes : {bytes_ + "x", bytes_.substr(1), generate_bytes(bytes_.size(), 2)}) {
     ASSERT_OK(write_file(directory_ / "source-other", bytes));
