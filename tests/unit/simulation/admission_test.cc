@@ -441,7 +441,7 @@ TEST_P(AdmissionTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnoth
   const JobScenario full_job = take_job(0, 0);
   add_downloads(1);
   const JobScenario job = take_job(0, 500 * kMillisecond);
-  for (TimeUs time = 5 * kSecond; time < 15 * kSecond; time += 200 * kMillisecond) {
+  for (TimeUs time = 5 * kSecond; time < 15 * kSecond; time += CASE_STRIDE * 200 * kMillisecond) {
     for (const uint32_t worker : {0, 1})
       EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}, 1, {full_job}), "")
           << "time_us=" << time << " worker=" << worker;

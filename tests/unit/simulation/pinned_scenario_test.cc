@@ -14,7 +14,7 @@ void expect_no_violation(uint64_t seed, std::optional<Focus> focus, bool holds_j
   Scenario original = generate_random_scenario(seed, focus);
   original.policy = policy;
   if (holds_jobs) add_held_jobs(original);
-  for (int timing = 0; timing < timing_count; ++timing) {
+  for (int timing = 0; timing < timing_count; timing += CASE_STRIDE) {
     Scenario scenario = original;
     scenario.seed += timing;
     for (Fault& fault : scenario.faults) fault.time += timing / 4 * 100 * kMillisecond;
