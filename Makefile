@@ -22,6 +22,8 @@ TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) > 4 ? $(CPU_COUNT) / 3 + 1 : 2 )))
 FAULT_TEST_JOBS ?= $(shell echo $$(( $(TEST_JOBS) + 6 )))
 # Each suite ends with a few long tests, so a large machine runs the suites concurrently.
 SUITE_JOBS ?= $(shell echo $$(( $(CPU_COUNT) >= 16 ? 3 : 1 )))
+# TSan makes the simulations about 25 times slower.
+UNIT_TIMEOUT_SECONDS := $(if $(SANITIZER),2400,900)
 SUITES := unit-suite process-suite fault-suite
 
 export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
@@ -62,7 +64,7 @@ test: all
 	$(MAKE) --jobs $(SUITE_JOBS) --keep-going --output-sync --no-print-directory RUNS_SUITES=1 $(SUITES)
 
 unit-suite:
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout $(UNIT_TIMEOUT_SECONDS)
 
 process-suite:
 	$(PYTEST) --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs tests
