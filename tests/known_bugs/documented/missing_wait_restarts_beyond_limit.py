@@ -11,7 +11,7 @@ OUTPUT_COUNT = 100 if IS_CONTROL else 1100
 
 
 def show_bug(cluster):
-    cluster.start_scheduler("--lease=1s", "--missing-input-timeout=15s")
+    cluster.start_scheduler("--lease=1s", "--missing-input-timeout=15s", "--protect=none")
     holder = cluster.start_worker(name="holder")
     outputs = [f"o{index:04}" for index in range(OUTPUT_COUNT)]
     command = f"cd out; touch o{{0000..{OUTPUT_COUNT - 1:04}}}"
@@ -24,7 +24,7 @@ def show_bug(cluster):
     wait_until(lambda: "cannot be recomputed" in str(cluster.get_status(job_id)["notes"]))
     time.sleep(10)
     cluster.kill_scheduler()
-    cluster.start_scheduler("--lease=1s", "--missing-input-timeout=15s")
+    cluster.start_scheduler("--lease=1s", "--missing-input-timeout=15s", "--protect=none")
     cluster.wait_for_task(job_id, "first", "failed")
     if not holds_within(lambda: cluster.get_tasks(job_id)["last"]["state"] == "failed", 5):
         return "the consumer of the last object still waits 5 s after that of the first has failed"
