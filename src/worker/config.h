@@ -25,7 +25,7 @@ struct Config {
   uint32_t cpus = 1;
   uint64_t memory_bytes = 0;
   uint64_t disk_limit_bytes = 0;        // For replicas, downloads and sandboxes.
-  uint64_t max_disk_limit_bytes = 0;    // Hello.max_disk_limit_bytes.
+  uint64_t max_disk_limit_bytes = 0;    // The limit if no other program used the file system.
   bool has_default_disk_limit = false;  // It rises with the free space of the file system.
   // A drain kills the attempts that still run after half of this time, and exits at its end even if it is incomplete.
   TimeUs drain_timeout_us = 60 * kSecond;

@@ -68,7 +68,6 @@ void Worker::dispatch_event(const Connected& event) {
   // The scheduler takes this as the size of the disk. The first heartbeat reports a temporary reduction.
   hello->set_disk_limit_bytes(std::max(get_usable_disk_bytes(), peak_usable_disk_bytes_));
   hello->set_is_ephemeral(context_.config.is_ephemeral);
-  hello->set_max_disk_limit_bytes(context_.config.max_disk_limit_bytes);
   hello->set_sent_at_us(hello_sent_at_us_);
   replicas_.list_inventory(hello);
   attempts_.list_attempts(hello);
