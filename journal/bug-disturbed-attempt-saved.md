@@ -35,7 +35,7 @@ succeeds. A restart writes logged replicas again, and reads a replica whose sync
 
 ## Still open
 
-- A file system that is full for less than a sampling interval (1 ms to 250 ms), a user quota, and a task that drops root's privileges.
+- A file system that is full for less than a sampling interval (1 ms to 250 ms), a quota that `quotactl_fd` does not report, and a task that drops root's privileges.
 - A failed writeback of a file that a task has deleted, within 30 s and without an overlay.
 - A task that exits with 0 on its signal before the supervisor has received one.
 - A non-blocking open that fails while another open of the same input is blocked, if the command ignores the error. Repeating every
@@ -47,7 +47,6 @@ The tool of `briefly_full_disk_truncates_output` keeps ext4 full for 0.4 ms (med
 missed 87 of 100 truncated writes with a sleep of 1 ms, and 8 of 100 with 0.1 ms. So denser samples only narrow the gap, and occupy a core.
 By reasoning, nothing else reports the failed `write`: `/proc/PID/io` counts no errors, `FAN_FS_ERROR` needs root and leaves out ENOSPC, and a
 tracer or a seccomp filter breaks set-user-ID programs. A truncated file ends at a block boundary, but so does a correct empty one.
-A user quota has no script, because the kernel that runs the tests has no quota format.
 
 A task that exits with 0 on a signal looks like a finished one until another process gets its signal, and nothing bounds that delay. A wait after each
 success would only narrow the gap, at the price of its length for every task. `signal_reaches_task_before_supervisor` shows the case.

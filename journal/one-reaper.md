@@ -60,6 +60,10 @@ the worker's under an overlay. The first version had only that stamp, and so sav
 `tool | tee >(gzip > f); handoff put x f; rm f`: the writer finished into the deleted file. A descriptor of the source would show that, but would keep the
 file on the disk, which defeats the `rm`. An inotify watch does neither. Without a free watch, a deleted source fails the attempt.
 
+The worker first looked the announced path up among its own mounts, and so missed every write to a file on a container's private `/tmp`. It now takes
+the sender's process id from the socket, keeps that process's mount namespace and root directory open until the attempt ends, and resolves the path there.
+Refusing such a put was simpler, but would have broken commands that were right.
+
 ## Results
 
 `tests/integration/test_ordinary_commands.py` with `HANDOFF_RUN_COUNT=200` has 15 commands. None of the 3,000 runs failed without a wrapper, under `env`,
@@ -86,7 +90,7 @@ In these cases the user's own program exits with 0 after an error.
 | `fail > out/x & wait` | Nothing. It makes the same system calls as the correct `fail & wait $! \|\| true` |
 | The file system is full only between two samples | A sample every 50 ms instead of 250 ms. If it is full for 0.1 s, 0.5.0 saved a truncated output in 2 of 12 runs, and now none does |
 | A signal for all processes reaches the task before the supervisor | A success waits 0.5 s for the supervisor's signal if the reaper or an orphan has had one. Otherwise it waits a thousandth of its run time, from 10 s on. With 30 ms between the signals of a 60 s task, 0.5.0 saved the truncated output in 2 of 2 runs, and now none does |
-| An ignored quota error | Nothing. `quotactl_fd` could be sampled like the free space, but the test machine's kernel has no file system with quotas |
+| An ignored quota error | `quotactl_fd` is sampled with the free space. The test machine's kernel has no quota format, so CI tests only the arithmetic. In Debian's User-mode Linux 6.1, on ext4 with a user quota of 20 MB, a task that wrote 30 MB and ignored the error had its truncated output saved before, and is now discarded. A group quota was found too, and limits that are not enforced were ignored. A probe that allocates blocks would also cover NFS, but would write to the disk 20 times a second |
 
 The match of "No space left on device" in stderr is gone. It repeated a task that wrote to another full device 12 times. The price is that a refused
 `fallocate`, which never fills the file system, now uses a retry; a `disk` hint sends such a task to a worker with room.

@@ -271,7 +271,7 @@ void AttemptHost::kill_all_tasks() {
   }
 }
 
-void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder respond) {
+void AttemptHost::handle_put(const pb::PutRequest& request, pid_t sender, PutServer::Responder respond) {
   const auto entry = attempts_.find(request.token() - incarnation_);
   if (entry == attempts_.end() || entry->second.sandbox->links.phase != Phase::kRunning) {
     return respond(absl::FailedPreconditionError("the attempt is not running"));
@@ -286,7 +286,7 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
     return respond(absl::AlreadyExistsError("this attempt has already put the output, and the first bytes stay"));
   }
   if (!request.announced_source().empty())
-    return record_put_source(attempt, index, request.announced_source(), std::move(respond));
+    return handle_announcement(attempt, index, request.announced_source(), sender, std::move(respond));
   attempt.put_responders.emplace(index, std::move(respond));
   if (!request.source_error().empty()) {
     const std::lock_guard lock(attempt.sandbox->puts_mutex);
@@ -309,26 +309,20 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
   });
 }
 
-void AttemptHost::record_put_source(Attempt& attempt, uint32_t output_index, const std::string& path,
-                                    PutServer::Responder respond) {
-  ++attempt.storing_put_count;  // Keeps the overlay.
-  asio::post(loop_.file_pool,
-             [this, sandbox = attempt.sandbox, output_index, path, respond = std::move(respond)]() mutable {
-               const ShortageScope shortage;
-               std::string own_path = path == "-" ? "" : path;
-               if (sandbox->staged.overlay && path != "-")
-                 own_path = sandbox->staged.overlay->resolve_path(path).value_or(path);
-               PutSource source(write_watcher_, std::move(own_path), path);
-               {
-                 const std::lock_guard lock(sandbox->puts_mutex);
-                 sandbox->put_sources.insert_or_assign(output_index, std::move(source));
-               }
-               asio::post(loop_.io_context, [this, id = sandbox->id, respond = std::move(respond)] {
-                 respond(absl::OkStatus());
-                 --attempts_.at(id).storing_put_count;
-                 report_exit_if_due(attempts_.at(id));
-               });
-             });
+void AttemptHost::handle_announcement(Attempt& attempt, uint32_t output_index, const std::string& path, pid_t sender,
+                                      PutServer::Responder respond) {
+  ++attempt.storing_put_count;  // Keeps the sandbox.
+  asio::post(loop_.file_pool, [=, this, sandbox = attempt.sandbox, respond = std::move(respond)]() mutable {
+    const ShortageScope shortage;
+    const absl::Status status = record_put_source(*sandbox, write_watcher_, output_index, path, sender);
+    asio::post(loop_.io_context, [this, id = sandbox->id, status, respond = std::move(respond)] {
+      Attempt& attempt = attempts_.at(id);
+      if (is_shortage(status)) attempt.put_error = make_error_exit(status);
+      respond(status);
+      --attempt.storing_put_count;
+      report_exit_if_due(attempt);
+    });
+  });
 }
 
 void AttemptHost::finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content) {
@@ -414,6 +408,7 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   loop_.retry_until_success([this, sandbox, start_us = get_time_us()] {
     sandbox->staged.files.clear();
     sandbox->staged.overlay.reset();
+    sandbox->put_views.clear();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
       HANDOFF_RETURN_IF_ERROR(undeletable_directories_.remove_or_move(sandbox->path, start_us, [&] {

@@ -64,9 +64,9 @@ class AttemptHost {
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
   void fail_outputs(const Sandbox& sandbox, const absl::Status& status);
   void report_exit_if_due(Attempt& attempt);
-  void handle_put(const pb::PutRequest& request, PutServer::Responder respond);
-  void record_put_source(Attempt& attempt, uint32_t output_index, const std::string& path,
-                         PutServer::Responder respond);
+  void handle_put(const pb::PutRequest& request, pid_t sender, PutServer::Responder respond);
+  void handle_announcement(Attempt& attempt, uint32_t output_index, const std::string& path, pid_t sender,
+                           PutServer::Responder respond);
   void finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
   void run_periodic_work();
   absl::Status claim_unreserved_disk(uint64_t size_bytes) const;

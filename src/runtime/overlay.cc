@@ -1,7 +1,6 @@
 #include "runtime/overlay.h"
 
 #include <fmt/format.h>
-#include <linux/openat2.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
@@ -153,9 +152,9 @@ class Overlay::Mounter {
            call_kernel(layers, SYS_chdir, layers) && create_entries() &&
            call_kernel(layers, SYS_fchdir, covered_directory_.get()) &&
            call_kernel("mount overlay", SYS_mount, "handoff", "../work", "overlay", 0L, overlay_.kind_.options) &&
-           open_path("/proc/self/ns/mnt", O_RDONLY, overlay_.mount_namespace_) &&
+           open_path("/proc/self/ns/mnt", O_RDONLY, overlay_.view_.mount_namespace) &&
            open_path(working_path_.c_str(), O_RDONLY, overlay_.working_directory_) &&
-           open_path("/", O_PATH, overlay_.root_directory_);
+           open_path("/", O_PATH, overlay_.view_.root_directory);
   }
 
   Overlay& overlay_;
@@ -204,23 +203,8 @@ absl::Status Overlay::mount_layers() {
 }
 
 std::vector<int> Overlay::list_namespace_descriptors() const {
-  if (!user_namespace_.is_open()) return {mount_namespace_.get()};
-  return {user_namespace_.get(), mount_namespace_.get()};
-}
-
-absl::StatusOr<std::string> Overlay::resolve_path(const std::string& path) const {
-  const std::string root_path = get_descriptor_path(root_directory_.get());
-  const std::string inner_path = path.starts_with(root_path + "/") ? path.substr(root_path.size()) : path;
-  FileDescriptor file;
-  // A rename or mount anywhere on the machine makes the resolution of ".." fail with EAGAIN.
-  do {
-    file = open_restricted(root_directory_.get(), inner_path, O_PATH, RESOLVE_IN_ROOT | RESOLVE_NO_MAGICLINKS);
-  } while (!file.is_open() && errno == EAGAIN);
-  if (!file.is_open()) return make_errno_status(errno, inner_path);
-  std::error_code error;
-  const std::string target = std::filesystem::read_symlink(get_descriptor_path(file.get()), error);
-  if (error) return make_errno_status(error.value(), inner_path);
-  return root_path + target;
+  if (!user_namespace_.is_open()) return {view_.mount_namespace.get()};
+  return {user_namespace_.get(), view_.mount_namespace.get()};
 }
 
 absl::Status Overlay::check_writeback() const {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "runtime/file_view.h"
 
 namespace handoff::worker {
 
@@ -52,9 +53,8 @@ class Overlay {
 
   // A process sees the overlay after passing each of these to setns(2).
   std::vector<int> list_namespace_descriptors() const;
-  // Follows the symbolic links of an absolute path as the attempt would, and returns a path with which this process
-  // reaches the same file. `path` may also be below an earlier result.
-  absl::StatusOr<std::string> resolve_path(const std::string& path) const;
+  // As FileView::resolve_path, for the attempt's processes.
+  absl::StatusOr<std::string> resolve_path(const std::string& path) const { return view_.resolve_path(path); }
 
   // Returns an error if any writeback on the sandbox's file system has failed since the mount. No I/O.
   absl::Status check_writeback() const;
@@ -69,8 +69,7 @@ class Overlay {
   const std::string sandbox_path_;
   std::vector<Entry> entries_;
   FileDescriptor user_namespace_;
-  FileDescriptor mount_namespace_;
-  FileDescriptor root_directory_;
+  FileView view_;
   FileDescriptor working_directory_;
 };
 

@@ -84,7 +84,10 @@ void PutServer::accept_connection() {
   socket->async_wait(asio::posix::descriptor_base::wait_read, [this, socket](std::error_code error) {
     pb::PutRequest request;
     if (error || !receive_packet(socket->native_handle(), request)) return;
-    handler_(request, [socket](const absl::Status& status) {
+    ucred sender{};
+    socklen_t size_bytes = sizeof(sender);
+    ::getsockopt(socket->native_handle(), SOL_SOCKET, SO_PEERCRED, &sender, &size_bytes);
+    handler_(request, sender.pid, [socket](const absl::Status& status) {
       pb::PutReply reply;
       reply.set_is_accepted(status.ok());
       reply.set_error(std::string(get_message(status)));

@@ -27,7 +27,8 @@ class PutServer {
  public:
   // Sends the reply. Dropping it closes the connection, which the client reports as an error.
   using Responder = std::function<void(const absl::Status& status)>;
-  using Handler = std::function<void(const pb::PutRequest& request, Responder respond)>;
+  // `sender` is the process that has connected, or 0 if that is unknown.
+  using Handler = std::function<void(const pb::PutRequest& request, pid_t sender, Responder respond)>;
 
   // Replaces any file at `path` with a socket that only this user can connect to.
   static absl::StatusOr<FileDescriptor> listen(const std::filesystem::path& path);

@@ -10,39 +10,51 @@
 
 namespace handoff::worker {
 
-PutSource::PutSource(WriteWatcher& watcher, std::string path, std::string name)
-    : watcher_(&watcher), path_(std::move(path)), name_(std::move(name)) {
-  // A named pipe is written to during its put.
-  std::error_code error;
-  if (!std::filesystem::is_regular_file(path_, error) && !std::filesystem::is_directory(path_, error)) return;
-  identity_ = read_identity();
-  add_watches();
-  stamp_ = reaper::compute_tree_stamp(path_.c_str());
+absl::StatusOr<PutSource> PutSource::record_state(WriteWatcher& watcher, const FileView& view,
+                                                  const std::string& path) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::string own_path, view.resolve_path(path));
+  PutSource source(watcher, path);
+  source.add_tree(view, own_path);
+  return source;
 }
 
-void PutSource::add_watches() {
-  watches_.push_back(watcher_->add_watch(path_));
+void PutSource::add_tree(const FileView& view, const std::string& path) {
+  // A named pipe is written to during its put.
   std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(path_, error); entry != end(entry); entry.increment(error)) {
-    if (entry->is_directory(error)) watches_.push_back(watcher_->add_watch(entry->path()));
+  if (!std::filesystem::is_regular_file(path, error) && !std::filesystem::is_directory(path, error)) return;
+  if (trees_.contains(path)) return;
+  Tree& tree = trees_[path] = {.watches = {watcher_->add_watch(path)}, .identity = read_identity(path)};
+  for (std::filesystem::recursive_directory_iterator entry(path, error); entry != end(entry); entry.increment(error)) {
+    if (entry->is_symlink(error)) {
+      // The put itself fails for a link without a target.
+      const absl::StatusOr<std::string> target = view.resolve_path(entry->path());
+      if (target.ok() && !target->starts_with(path + "/")) add_tree(view, *target);
+    } else if (entry->is_directory(error)) {
+      tree.watches.push_back(watcher_->add_watch(entry->path()));
+    }
   }
-  if (std::ranges::count(watches_, nullptr) > 0) watches_.clear();
+  if (std::ranges::count(tree.watches, nullptr) > 0) tree.watches.clear();
+  tree.stamp = reaper::compute_tree_stamp(path.c_str());
 }
 
 bool PutSource::has_changed() const {
-  if (!identity_) return false;
-  if (std::ranges::any_of(watches_, [&](const auto& watch) { return watcher_->was_written(*watch); })) return true;
-  return identity_ == read_identity() ? stamp_ != reaper::compute_tree_stamp(path_.c_str()) : watches_.empty();
+  return std::ranges::any_of(trees_, [&](const auto& entry) {
+    const auto& [path, tree] = entry;
+    if (std::ranges::any_of(tree.watches, [&](const auto& watch) { return watcher_->was_written(*watch); }))
+      return true;
+    return tree.identity == read_identity(path) ? tree.stamp != reaper::compute_tree_stamp(path.c_str())
+                                                : tree.watches.empty();
+  });
 }
 
-std::optional<PutSource::Identity> PutSource::read_identity() const {
+std::optional<PutSource::Identity> PutSource::read_identity(const std::string& path) {
   struct statx status {};
-  if (::statx(AT_FDCWD, path_.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return std::nullopt;
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return std::nullopt;
   alignas(file_handle) char buffer[sizeof(file_handle) + MAX_HANDLE_SZ] = {};
   auto* const handle = reinterpret_cast<file_handle*>(buffer);
   handle->handle_bytes = MAX_HANDLE_SZ;
   int mount_id = 0;
-  ::name_to_handle_at(AT_FDCWD, path_.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW);
+  ::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW);
   return Identity{status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec,
                   std::string(buffer, sizeof(buffer))};
 }

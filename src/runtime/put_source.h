@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
+#include "runtime/file_view.h"
 #include "runtime/write_watcher.h"
 
 namespace handoff::worker {
@@ -14,8 +16,9 @@ namespace handoff::worker {
 // The state of a source before its copy.
 class PutSource {
  public:
-  // Blocks on the disk. The worker reaches the source at `path`, which is empty for a stream. `name` is for messages.
-  PutSource(WriteWatcher& watcher, std::string path, std::string name);
+  // Records the file or directory that has the absolute path `path` in `view`. Blocks on the disk. `watcher` and `view`
+  // must outlive the result.
+  static absl::StatusOr<PutSource> record_state(WriteWatcher& watcher, const FileView& view, const std::string& path);
 
   const std::string& get_name() const { return name_; }
 
@@ -28,16 +31,23 @@ class PutSource {
   // file handle, as far as the file system provides them.
   using Identity = std::tuple<uint64_t, int64_t, uint32_t, std::string>;
 
-  std::optional<Identity> read_identity() const;
+  // A regular file, or a directory with its entries.
+  struct Tree {
+    std::vector<std::shared_ptr<WriteWatcher::Watch>> watches;  // Empty if one could not be added.
+    std::optional<Identity> identity;
+    std::optional<uint64_t> stamp;  // Also shows writes through a mapping or from another machine.
+  };
 
-  void add_watches();
+  PutSource(WriteWatcher& watcher, std::string name) : watcher_(&watcher), name_(std::move(name)) {}
+
+  static std::optional<Identity> read_identity(const std::string& path);
+
+  // Also adds the targets of the tree's symbolic links that are outside it.
+  void add_tree(const FileView& view, const std::string& path);
 
   WriteWatcher* watcher_;
-  std::string path_;
   std::string name_;
-  std::vector<std::shared_ptr<WriteWatcher::Watch>> watches_;  // Empty if one could not be added.
-  std::optional<Identity> identity_;                           // Empty if the worker has no file at this path.
-  std::optional<uint64_t> stamp_;  // Also shows writes through a mapping, a symbolic link or another machine.
+  std::map<std::string, Tree> trees_;  // By a path from FileView::resolve_path.
 };
 
 }  // namespace handoff::worker

@@ -215,6 +215,27 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
   return contents;
 }
 
+absl::Status record_put_source(Sandbox& sandbox, WriteWatcher& watcher, uint32_t output_index, const std::string& path,
+                               pid_t sender) {
+  std::unique_lock lock(sandbox.puts_mutex);
+  sandbox.put_sources.erase(output_index);
+  lock.unlock();
+  if (path == "-") return absl::OkStatus();
+  const std::string context =
+      fmt::format("the worker cannot watch {} for later writes; pass a file as `handoff put NAME - < FILE`", path);
+  absl::StatusOr<FileView> new_view = FileView::open_for_process(sender);
+  if (!new_view.ok()) return add_context(new_view.status(), context);
+  const FileView::Id view_id = new_view->read_id();
+  lock.lock();
+  const FileView& view = sandbox.put_views.try_emplace(view_id, *std::move(new_view)).first->second;
+  lock.unlock();
+  absl::StatusOr<PutSource> source = PutSource::record_state(watcher, view, path);
+  if (!source.ok()) return add_context(source.status(), context);
+  lock.lock();
+  sandbox.put_sources.insert_or_assign(output_index, *std::move(source));
+  return absl::OkStatus();
+}
+
 absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
                                         ReplicaStore& store) {
   const std::string path = sandbox.path + "/" + staged_name;

@@ -58,11 +58,12 @@ struct Sandbox {
   StagedInputs staged;
   InputLinks& links = staged.links;
   ProcessHandle process;
-  mutable std::mutex puts_mutex;              // Guards the next four while the command runs.
-  std::map<uint32_t, ObjectContent> puts;     // By output index.
-  std::map<uint32_t, PutSource> put_sources;  // Likewise. Includes those of puts that have failed.
-  std::map<ino_t, uint64_t> put_sizes;        // By the inode of the staged file, from before it leaves the sandbox.
-  absl::Status put_source_error;              // See PutRequest.source_error.
+  mutable std::mutex puts_mutex;               // Guards the next five while the command runs.
+  std::map<uint32_t, ObjectContent> puts;      // By output index.
+  std::map<FileView::Id, FileView> put_views;  // Of the processes that have announced a source.
+  std::map<uint32_t, PutSource> put_sources;   // By output index, also for puts that have failed.
+  std::map<ino_t, uint64_t> put_sizes;         // By the inode of the staged file, from before it leaves the sandbox.
+  absl::Status put_source_error;               // See PutRequest.source_error.
 };
 
 struct SandboxUsage {
@@ -82,6 +83,11 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
 // changed is kInvalidArgument.
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, ReplicaStore& store,
                                                          std::vector<ObjectId>& stored_ids);
+
+// Records the state of the source that the process `sender` is about to copy. `path` is as in
+// PutRequest.announced_source. Fails if the worker could not notice a later write.
+absl::Status record_put_source(Sandbox& sandbox, WriteWatcher& watcher, uint32_t output_index, const std::string& path,
+                               pid_t sender);
 
 // Moves a file that `handoff put` has staged in the sandbox into the store, without a sync.
 absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,

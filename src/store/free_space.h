@@ -1,17 +1,19 @@
-// Observes the free space of the file system, which other programs share with the worker.
+// Observes the free space of the file system, which other programs share with the worker. An exhausted quota
+// counts as a full file system.
 #pragma once
 
 #include <atomic>
 #include <string>
 
 #include "base/clock.h"
+#include "base/file_descriptor.h"
 
 namespace handoff::worker {
 
 // Thread-safe.
 class FreeSpace {
  public:
-  explicit FreeSpace(std::string path) : path_(std::move(path)) {}
+  explicit FreeSpace(std::string path);
 
   // Returns the bytes that an unprivileged process can still write, or UINT64_MAX if that is unknown. To be called
   // periodically, and before every delete, which would otherwise hide that the file system was full.
@@ -30,6 +32,7 @@ class FreeSpace {
 
  private:
   const std::string path_;
+  const FileDescriptor directory_;
   std::atomic<TimeUs> full_at_us_ = INT64_MIN;
   std::atomic<TimeUs> exhausted_at_us_ = INT64_MIN;
   std::atomic<TimeUs> has_space_until_us_ = INT64_MIN;

@@ -46,6 +46,29 @@ def test_write_after_the_put_fails_the_attempt(start_cluster, tmp_path, results)
         assert "/work/f has changed since the start of its `handoff put`" in get_exit(cluster, name)["message"], name
 
 
+def test_source_that_only_a_container_sees_is_watched(start_cluster, tmp_path, results):
+    (private := tmp_path / "private").mkdir()
+    (tmp_path / "map.py").write_text(
+        "import mmap, sys\nwith open(sys.argv[1], 'r+b') as file:\n    mmap.mmap(file.fileno(), 1)[0] = 98\n"
+    )
+    prepare = f"cd {private}; mkdir d; echo a > f; ln -s {private}/f d/link"
+    changes = {
+        "append": "handoff put x f; echo b >> f",
+        "deleted": "handoff put x f; echo b >> f; rm f",
+        "mapping": f"handoff put x f; sleep 0.02; {sys.executable} {tmp_path}/map.py f",
+        "directory": "handoff put x d; touch d/g",
+        "link-target": "handoff put x d; echo b >> f",
+    }
+    commands = {**changes, "unchanged": "handoff put x f", "replaced": "handoff put x f; rm f; echo b > f"}
+    wrapper = HOST_PROC_CONTAINER.replace(" env ", f" --tmpfs {private} env ")
+    tasks = make_tasks({name: f"{prepare}; {command}" for name, command in commands.items()}, wrapper=wrapper)
+    cluster = start_cluster(worker_count=1, cpus=8)
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert read_tree(results) == {"unchanged/x": "a\n", "replaced/x": "a\n"}
+    for name in changes:
+        assert "has changed since the start of its `handoff put`" in get_exit(cluster, name)["message"], name
+
+
 def test_put_waits_for_no_process_and_its_source_may_be_deleted(start_cluster, results):
     commands = {
         "deleted": "echo a > f; handoff put x f; rm f",
