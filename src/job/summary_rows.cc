@@ -1,50 +1,62 @@
 #include "job/summary_rows.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "job/job_error.h"
+#include "job/names.h"
+#include "job/sheet_rows.h"
 
 namespace handoff {
 namespace {
 
-// Returns the index of the first filled cell of `row`, if that cell is a summary label.
-std::optional<size_t> find_summary_label(const SheetRow& row) {
-  constexpr std::string_view kLabels[] = {"total", "totals",  "subtotal", "grand_total",
+// Whether `cell` is a label such as "Sub-total", or a phrase with one as a word, such as "Batch 1 Total".
+bool is_summary_label(std::string_view cell) {
+  constexpr std::string_view kLabels[] = {"total", "totals",  "subtotal", "grandtotal",
                                           "sum",   "average", "mean",     "median"};
-  const auto cell = std::ranges::find_if_not(row.cells, &std::string::empty);
-  if (cell == row.cells.end() || std::ranges::count(kLabels, normalize_axis_name(*cell)) == 0) return std::nullopt;
-  return cell - row.cells.begin();
+  return std::ranges::any_of(split_text(cell, ' '), [&](std::string_view word) {
+    std::string letters = normalize_axis_name(word);
+    std::erase(letters, '_');
+    return std::ranges::count(kLabels, letters) > 0;
+  });
+}
+
+size_t find_first_filled_cell(const SheetRow& row) {
+  return std::ranges::find_if_not(row.cells, &std::string::empty) - row.cells.begin();
 }
 
 }  // namespace
 
-void check_summary_rows(const SampleSheet& sheet, const DeclaredValues& values, const std::string& path) {
+void check_summary_rows(const SampleSheet& sheet, const std::set<std::string>& axis_names, const DeclaredValues& values,
+                        const std::string& path) {
   for (const auto& [column, listed] : values) {
     if (std::ranges::count(sheet.header.cells, column, normalize_axis_name) > 0) continue;
     reject_job("\"values\" names {}, which is not a column of {}{}", quote_text(column), path,
                suggest_name(column, {sheet.header.cells.begin(), sheet.header.cells.end()}));
   }
+  const std::vector<std::string> columns = normalize_cells(sheet.header);
   for (const SheetRow& row : sheet.rows) {
-    const std::optional<size_t> index = find_summary_label(row);
-    if (!index) continue;
-    const std::string& column = sheet.header.cells[*index];
-    const std::string& label = row.cells[*index];
-    const auto declared = values.find(normalize_axis_name(column));
-    if (declared != values.end() && declared->second.contains(label)) continue;
-    reject_at(format_location(path, row.line),
-              "the row starts with {}, so it may be a summary; delete it, or if it is data, {}", quote_text(label),
-              describe_declaration(column, label));
+    const size_t first_index = find_first_filled_cell(row);
+    for (size_t index = first_index; index < row.cells.size(); ++index) {
+      const std::string& cell = row.cells[index];
+      if ((index != first_index && !axis_names.contains(columns[index])) || !is_summary_label(cell)) continue;
+      const auto declared = values.find(columns[index]);
+      if (declared != values.end() && declared->second.contains(cell)) continue;
+      reject_at(format_location(path, row.line),
+                "the row {} {}, so it may be a summary; delete it, or if it is data, {}",
+                index == first_index ? "starts with" : "has " + columns[index] + " =", quote_text(cell),
+                describe_declaration(columns[index], cell));
+    }
   }
 }
 
 void check_ignored_label(const SheetRow& row, const std::vector<size_t>& positions, const std::string& path) {
-  const std::optional<size_t> index = find_summary_label(row);
-  if (!index || std::ranges::binary_search(positions, *index)) return;
+  const size_t index = find_first_filled_cell(row);
+  if (index == row.cells.size() || std::ranges::binary_search(positions, index) || !is_summary_label(row.cells[index]))
+    return;
   reject_at(format_location(path, row.line),
             "the row starts with {} in a column without a name, so it may be a summary; delete it, or if it is data, "
             "name that column",
-            quote_text(row.cells[*index]));
+            quote_text(row.cells[index]));
 }
 
 std::string describe_declaration(std::string_view column, std::string_view value) {

@@ -1,4 +1,4 @@
-// Refuses the rows of a sheet that start with a label such as "Total". Nothing else tells a summary from a sample.
+// Refuses the rows of a sheet that have a label such as "Total". Nothing else tells a summary from a sample.
 #pragma once
 
 #include <map>
@@ -13,9 +13,10 @@ namespace handoff {
 // The key `values` of a table, by normalized column name.
 using DeclaredValues = std::map<std::string, std::set<std::string>>;
 
-// Rejects a row whose first filled cell is a summary label that `values` does not list for its column, and a
-// column of `values` that the sheet lacks. Throws JobError.
-void check_summary_rows(const SampleSheet& sheet, const DeclaredValues& values, const std::string& path);
+// Rejects a row with a summary label in its first filled cell or in a column of `axis_names`, unless `values` lists it
+// for that column. Also rejects a column of `values` that the sheet lacks. Throws JobError.
+void check_summary_rows(const SampleSheet& sheet, const std::set<std::string>& axis_names, const DeclaredValues& values,
+                        const std::string& path);
 
 // Rejects `row` if it starts with a summary label in a column outside `positions`, which the sheet drops. Throws
 // JobError.

@@ -184,6 +184,10 @@ class TomlCompiler {
   void add_sheets() {
     const std::set<std::string> expected_columns = find_expected_columns();
     std::vector<SampleSheet> sheets = read_sheets(expected_columns);
+    std::set<std::string> axis_names;
+    for (const ArrayDefinition& definition : definitions_) {
+      for (const std::string_view axis : definition.keys.axes) axis_names.insert(normalize_axis_name(axis));
+    }
     for (size_t element = 0; element < sheets.size(); ++element) {
       attribute_errors({"tables", element}, [&] {
         const SampleSheet sheet = std::move(sheets[element]);
@@ -192,7 +196,7 @@ class TomlCompiler {
                         .declared_values = keys.values,
                         .is_sheet = true,
                         .is_partial = keys.is_partial};
-        check_summary_rows(sheet, keys.values, table.path);
+        check_summary_rows(sheet, axis_names, keys.values, table.path);
         table.column_names = sheet.header.cells;
         for (const SheetRow& row : sheet.rows) {
           table.row_lines.push_back(row.line);

@@ -178,6 +178,27 @@ def test_failed_shard_is_named_and_resume_runs_only_what_changed(tmp_path):
 
 
 @needs_miniwdl
+@pytest.mark.parametrize(("type_name", "valid_text"), [("Int", "0"), ("Float", "0.5")])
+def test_number_with_leading_zero_fails_call(tmp_path, type_name, valid_text):
+    text = f"""version 1.1
+        task t {{
+          input {{ String text }} command <<< echo ~{{text}} >>>
+          output {{ {type_name} number = read_{type_name.lower()}(stdout()) }}
+        }}"""
+    assert run_workflow(tmp_path, text, {"t.text": valid_text}) == {"t.number": float(valid_text)}
+    assert "'0644' has a leading zero" in run_workflow(tmp_path, text, {"t.text": "0644"}, "--resume", exit_code=1)
+
+
+@needs_miniwdl
+def test_local_run_needs_gpu_device(tmp_path):
+    text = "version 1.1\ntask t { command <<< >>> runtime { gpu: true } }"
+    if any(any(Path("/dev").glob(pattern)) for pattern in ("nvidia[0-9]*", "dri/renderD*", "dxg")):
+        assert run_workflow(tmp_path, text) == {}
+    else:
+        assert "call t has gpu=true, and this machine has no" in run_workflow(tmp_path, text, exit_code=2)
+
+
+@needs_miniwdl
 def test_missing_required_output_fails_call(tmp_path):
     text = 'version 1.1\ntask t { command <<< touch a >>> output { Array[File] out = ["a", "b"] } }'
     assert "call t: output out: path='b' is not an existing file" in run_workflow(tmp_path, text, exit_code=1)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import glob
 import json
 import os
 import signal
@@ -24,6 +25,7 @@ from handoff.wdl.records import CallRecords
 from handoff.wdl.terms import WorkflowError, evaluate_term
 
 _FAILED_EXIT_CODE = 1
+_GPU_DEVICE_PATTERNS = ("/dev/nvidia[0-9]*", "/dev/dri/renderD*", "/dev/dxg")
 _INVALID_EXIT_CODE = 2
 
 
@@ -52,6 +54,15 @@ def _refuse_images(plan: Plan) -> None:
                 f"task {call.task.name} has image={call.requirements.image!r}, and containers are not supported; "
                 "pass --no-containers to use the tools of the workers",
             )
+
+
+def _check_local_gpu(plan: Plan) -> None:
+    """A temporary cluster offers whatever resource its job requests."""
+    names = [call.context.qualified_name for call in plan.calls if call.requirements.needs_gpu]
+    if names and not any(glob.glob(pattern) for pattern in _GPU_DEVICE_PATTERNS):
+        raise WorkflowError(
+            f"call {names[0]} has gpu=true, and this machine has no {' or '.join(_GPU_DEVICE_PATTERNS)}"
+        )
 
 
 def _print_plan(plan: Plan) -> None:
@@ -118,6 +129,8 @@ def run_command_line() -> int:
                 if plan.calls:
                     Client().validate_job(job)
                 return 0
+            if arguments.local is not None:
+                _check_local_gpu(plan)
             if "://" in arguments.results:
                 raise WorkflowError(f"--results={arguments.results} is a URL, and only a directory is supported")
             outputs_path = Path(arguments.results).absolute() / "outputs.json"

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import hashlib
 import os
+import re
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -50,6 +52,8 @@ class Library(StdLib.TaskOutputs):
         self._div = StdLib._ArithmeticOperator("/", _divide_numbers)
         self._override_static("_rem", _compute_remainder)
         self._override_static("read_string", self._read_string)
+        for name in ("read_int", "read_float"):
+            self._override_static(name, partial(self._read_number, vars(self)[name].F))
         write_json = vars(self)["write_json"].F
         self._override_static("write_json", lambda value: write_json(_check_json_keys(value)))
 
@@ -64,6 +68,12 @@ class Library(StdLib.TaskOutputs):
     def _read_string(self, file: Value.File) -> Value.String:
         """Strips every trailing line break, where miniwdl strips one."""
         return Value.String(Path(self._devirtualize_filename(file.value)).read_bytes().decode().rstrip("\r\n"))
+
+    def _read_number(self, read_value: Callable[[Value.File], Value.Base], file: Value.File) -> Value.Base:
+        text = self._read_string(file).value.strip()
+        if re.fullmatch(r"[-+]?0[0-9]+", text):
+            raise ValueError(f"text={text!r} has a leading zero, so it may be octal or decimal")
+        return read_value(file)
 
     def _devirtualize_filename(self, filename: str) -> str:
         return filename if os.path.dirname(filename) == self._write_dir else self._resolve_path(filename)

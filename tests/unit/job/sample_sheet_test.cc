@@ -10,7 +10,7 @@ namespace {
 absl::StatusOr<std::vector<Strings>> read_cells(std::string_view text, const DeclaredValues& values = {}) {
   return convert_errors([&] {
     const SampleSheet sheet = parse_sample_sheet(extract_table_text(text, "s.csv", {}), "s.csv", {"sample"});
-    check_summary_rows(sheet, values, "s.csv");
+    check_summary_rows(sheet, {"sample"}, values, "s.csv");
     std::vector<Strings> rows(1);
     for (const std::string& name : sheet.header.cells) rows[0].push_back(normalize_axis_name(name));
     for (const SheetRow& row : sheet.rows) rows.push_back(row.cells);
@@ -69,6 +69,9 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"sample,reads\na,5\nb,7\nMean,6\nSD,1.4\n", "s.csv:4: the row starts with \"Mean\""},
       {"batch,sample,reads\n1,a,5\n,Subtotal,5\n2,b,7\n", "s.csv:3: the row starts with \"Subtotal\""},
       {"sample,lane,reads\na,1,5\nGrand Total,,5\n", "s.csv:3: the row starts with \"Grand Total\""},
+      {"sample,reads\na,5\nSub-total,5\n", "s.csv:3: the row starts with \"Sub-total\""},
+      {"sample,reads\na,5\nTotal (n=1),5\n", "s.csv:3: the row starts with \"Total (n=1)\""},
+      {"batch,sample\nB1,a\nB1 Total,1\n", "s.csv:3: the row starts with \"B1 Total\""},
       {"sample,lane\na,1\nlane,sample\n1,b\n", "s.csv:3: the row repeats the header in another order"},
       {"sample\nControl\nSample\n", "s.csv:3: \"Sample\" may be a value or a repeated header"},
       {"sample\na\n[b]\nc\n", "s.csv:3: [b] may be a value or start a section"},
@@ -120,6 +123,19 @@ TEST_F(JobTest, ValuesOfOneTableDeclareItsLabels) {
                              {make_job("{sampel_id = ['Total']}"), "job.toml:1", R"(did you mean "Sample ID"?)"},
                              {make_job("['Total']"), "job.toml:1", R"("values" must map names to values)"},
                              {make_job("{sample_id = [true]}"), "job.toml:1", "must be a string"}});
+}
+
+TEST_F(JobTest, RefusesSummaryLabelInAnyColumnThatNamesTasks) {
+  const auto make_job = [](std::string_view axis, std::string_view values) {
+    return fmt::format("tables = [{{path = 's.csv', values = {}}}]\ntasks.t = {{for = '{}', command = 'x'}}", values,
+                       axis);
+  };
+  write_text("s.csv", "number,Sample,reads\n1,S1,100\n2,Total,100\n");
+  expect_errors("job.toml", {{make_job("sample", "{}"), "s.csv:3", R"(has sample = "Total", so it may be a summary)"}});
+  load_job("job.toml", make_job("sample", "{sample = 'Total'}"));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/S1", "t/Total"));
+  load_job("job.toml", make_job("number", "{}"));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/1", "t/2"));
 }
 
 TEST_F(JobTest, ReadsOneSectionOfSheet) {
