@@ -81,7 +81,7 @@ CommandResult print_remaining_tasks(const CommonArguments& common, const JobArgu
   HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, plan_dry_run(common, arguments, *job));
   pb::DryRun dry_run;
   dry_run.set_current_result_count(resumed.current_result_count);
-  dry_run.set_skipped_task_count(resumed.skipped_task_count);
+  dry_run.set_kept_task_count(resumed.kept_task_count);
   std::string text;
   for (const auto& [task, reason] : resumed.explanations) {
     pb::DryRun::Task& entry = *dry_run.add_tasks();

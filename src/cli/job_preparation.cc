@@ -212,7 +212,7 @@ absl::StatusOr<bool> prepare_url(const CommonArguments& common, const JobArgumen
   if (absl::IsAlreadyExists(status)) return false;
   HANDOFF_RETURN_IF_ERROR(status);
   HANDOFF_RETURN_IF_ERROR(plan_submit(common, arguments, /*other_claims=*/{}, prepared));
-  const bool runs_tasks = prepared.resumed.skipped_task_count == 0 || prepared.resumed.remaining_task_count > 0;
+  const bool runs_tasks = prepared.resumed.kept_task_count == 0 || prepared.resumed.remaining_task_count > 0;
   HANDOFF_RETURN_IF_ERROR(store.commit_update(shorten_token(prepared.token), definition_digest, runs_tasks));
   HANDOFF_ASSIGN_OR_RETURN(prepared.resumed.job.graph, add_results_url(*job.graph, store.get_location(),
                                                                        store.get_epoch(), arguments.discards_replaced));

@@ -36,8 +36,8 @@ void print_definition_changes(const std::map<std::string, uint64_t>& task_counts
 }
 
 void print_resume_plan(const ResumedJob& resumed, const ResultStore& store) {
-  print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
-                           resumed.current_result_count, resumed.skipped_task_count, resumed.remaining_task_count));
+  print_notice(fmt::format("resuming: {} results are current, {} tasks are kept and {} remain",
+                           resumed.current_result_count, resumed.kept_task_count, resumed.remaining_task_count));
   print_definition_changes(resumed.definition_change_counts);
   if (!resumed.changed_variables.empty()) {
     print_notice(fmt::format("results are outdated because the workers' environment has changed in {}",
@@ -130,8 +130,7 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   const std::jthread notice = schedule_notice("comparing the results with their records");
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, store, manifest, options));
   print_choices(resumed.choices);
-  absl::Status choice_status =
-      check_external_table(job, resumed.skipped_task_count > 0 || options.held_job, print_notice);
+  absl::Status choice_status = check_external_table(job, resumed.kept_task_count > 0 || options.held_job, print_notice);
   choice_status.Update(check_variables_chosen(resumed));
   choice_status.Update(check_external_inputs_present(*resumed.job.graph));
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(choice_status);

@@ -1,4 +1,4 @@
-// Records in the manifest which of a job's checks (JobGraph::get_checks) have succeeded, so that --resume can skip
+// Records in the manifest which of a job's checks (JobGraph::get_checks) have succeeded, so that --resume can keep
 // them.
 #pragma once
 

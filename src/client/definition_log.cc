@@ -128,7 +128,7 @@ std::string format_definitions(const JobGraph& graph, bool has_new_declarations)
 }
 
 std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,
-                                                                      const std::vector<bool>& is_skipped,
+                                                                      const std::vector<bool>& is_kept,
                                                                       const Manifest& manifest,
                                                                       const std::string& text) {
   if (!text.starts_with(kHeader)) return {};
@@ -136,7 +136,7 @@ std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobG
   std::map<TaskIndex, std::vector<std::string>> changes_by_task;
   Definition present;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
-    if (is_skipped[task] || graph.get_settings(task).is_upload) continue;
+    if (is_kept[task] || graph.get_settings(task).is_upload) continue;
     const auto entry = definitions.find(hash_task_name(graph, task));
     if (entry == definitions.end()) continue;
     const auto [labels, digests] = entry->second;

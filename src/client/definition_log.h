@@ -10,14 +10,14 @@
 
 namespace handoff {
 
-// Returns the text to append for the tasks that `graph` runs. With `has_new_declarations`, it also has the skipped ones
+// Returns the text to append for the tasks that `graph` runs. With `has_new_declarations`, it also has the kept ones
 // with external inputs, which they may have declared since their last run.
 std::string format_definitions(const JobGraph& graph, bool has_new_declarations);
 
-// For each task that `is_skipped` does not mark, compares the command, `env` and columns with those of its last run
+// For each task that `is_kept` does not mark, compares the command, `env` and columns with those of its last run
 // that `text` and `manifest` record. Returns phrases such as "column note is new", for the tasks that have any.
 std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,
-                                                                      const std::vector<bool>& is_skipped,
+                                                                      const std::vector<bool>& is_kept,
                                                                       const Manifest& manifest,
                                                                       const std::string& text);
 

@@ -34,7 +34,7 @@ struct RecordedFile {
 // The paths that had no data when a release up to 0.5.0 submitted a job, although they had some before.
 struct MissingFiles {
   std::set<std::string> paths;
-  std::set<uint64_t> fingerprints;  // Of the tasks that name one and were not skipped. Empty: none was skipped.
+  std::set<uint64_t> fingerprints;  // Of the tasks that name one and were not kept. Empty: none was kept.
 };
 
 // The external inputs of the task with some fingerprint.

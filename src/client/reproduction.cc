@@ -50,18 +50,18 @@ void remove_varying_results(const JobGraph& graph, const std::vector<bool>& is_t
   }
 }
 
-// Returns the digest of each task that runs and that a skipped ancestor of `target` descends from.
+// Returns the digest of each task that runs and that a kept ancestor of `target` descends from.
 std::vector<uint64_t> list_expected_digests(const JobGraph& graph, const Manifest& manifest, TaskIndex target,
-                                            const std::vector<bool>& is_skipped) {
+                                            const std::vector<bool>& is_kept) {
   std::vector<uint64_t> digests(graph.get_task_count());
   std::vector<bool> leads_to_used_result(graph.get_task_count());
   for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
-    if (is_skipped[task] && task != target && !leads_to_used_result[task]) continue;
+    if (is_kept[task] && task != target && !leads_to_used_result[task]) continue;
     for (const ObjectIndex input : graph.get_inputs(task)) {
       const TaskIndex producer = graph.get_producer(input);
-      if (leads_to_used_result[task] || is_skipped[producer]) leads_to_used_result[producer] = true;
+      if (leads_to_used_result[task] || is_kept[producer]) leads_to_used_result[producer] = true;
     }
-    if (leads_to_used_result[task] && !is_skipped[task])
+    if (leads_to_used_result[task] && !is_kept[task])
       digests[task] = find_required_digest(graph, manifest, task).value_or(0);
   }
   return digests;
@@ -72,7 +72,7 @@ std::string hash_supplied_results(const JobGraph& graph) {
   uint64_t hash = 0;
   for (const UploadRecord& upload : graph.get_uploads()) {
     const TaskIndex producer = graph.get_producer(upload.object);
-    if (graph.get_settings(producer).is_skipped) hash += hash_result(graph.get_fingerprint(producer), upload.checksum);
+    if (graph.get_settings(producer).is_kept) hash += hash_result(graph.get_fingerprint(producer), upload.checksum);
   }
   return std::to_string(hash);
 }
@@ -96,9 +96,9 @@ absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
     return digest && (*digest == 0 || (recomputed != downloads.digests.end() && recomputed->second.digest != *digest));
   };
   remove_varying_results(graph, is_target, may_vary, &contents);
-  std::vector<bool> is_skipped = find_unneeded_tasks(graph, is_target, contents);
-  is_skipped[task] = true;
-  const auto is_run = [&](TaskIndex other) { return !is_skipped[other] && !graph.get_settings(other).is_upload; };
+  std::vector<bool> is_kept = find_unneeded_tasks(graph, is_target, contents);
+  is_kept[task] = true;
+  const auto is_run = [&](TaskIndex other) { return !is_kept[other] && !graph.get_settings(other).is_upload; };
   std::vector<bool> is_result(graph.get_object_count());
   for (const ObjectIndex input : graph.get_inputs(task)) is_result[input] = is_run(graph.get_producer(input));
 
@@ -108,7 +108,7 @@ absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
   HANDOFF_ASSIGN_OR_RETURN(const auto selected, replace_results(graph, is_result));
   HANDOFF_ASSIGN_OR_RETURN(
       const auto resumed,
-      make_resumed_graph(*selected, is_skipped, contents, list_expected_digests(graph, manifest, task, is_skipped)));
+      make_resumed_graph(*selected, is_kept, contents, list_expected_digests(graph, manifest, task, is_kept)));
   // The failure of one optional input must not stop the others, and nothing could take a held job over.
   HANDOFF_ASSIGN_OR_RETURN(reproduction.job.graph, remove_failure_keys(*resumed));
   add_kept_result_paths(*reproduction.job.graph, results_directory, &reproduction.job.upload_paths);

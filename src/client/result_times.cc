@@ -22,7 +22,7 @@ std::vector<int64_t> compute_time_limits(const JobGraph& graph, const ResumePlan
     limit_ns = std::max(limit_ns, min_limits_ns[task]);
     int64_t oldest_ns = INT64_MAX;
     if (limit_ns != INT64_MAX) {
-      has_limit |= !plan.get_skipped_tasks()[task] && !graph.get_settings(task).is_upload;
+      has_limit |= !plan.get_kept_tasks()[task] && !graph.get_settings(task).is_upload;
       oldest_ns = limit_ns - graph.get_output_count(task) * kOutputTimeStepNs;
     }
     for (const ObjectIndex object : graph.get_outputs(task)) {

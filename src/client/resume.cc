@@ -136,9 +136,9 @@ absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Mani
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
-    const bool is_skipped = plan.get_skipped_tasks()[task];
-    ++(is_skipped ? resumed.skipped_task_count : resumed.remaining_task_count);
-    if (!is_skipped && options.explains_tasks) resumed.explanations.emplace_back(task, plan.explain_task(task));
+    const bool is_kept = plan.get_kept_tasks()[task];
+    ++(is_kept ? resumed.kept_task_count : resumed.remaining_task_count);
+    if (!is_kept && options.explains_tasks) resumed.explanations.emplace_back(task, plan.explain_task(task));
     for (const ObjectIndex object : graph.get_outputs(task)) {
       if (!plan.is_kept(object)) continue;
       supplied_contents[object] = plan.get_content(object);
@@ -148,18 +148,18 @@ absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Mani
     }
   }
   resumed.kept_ancestors = list_kept_ancestors(graph, plan);
-  if (resumed.skipped_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
+  if (resumed.kept_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
   std::vector<uint64_t> expected_digests = plan.list_expected_digests();
   if (job.complete_graph != nullptr) {
     HANDOFF_RETURN_IF_ERROR(protect_unselected_results(graph, *manifest, inventory, options, job.is_selected,
-                                                       plan.get_skipped_tasks(), &expected_digests));
+                                                       plan.get_kept_tasks(), &expected_digests));
   }
   ResultTimes times = plan_result_times(graph, plan, results_directory, &supplied_contents);
   resumed.raised_times_ns = std::move(times.raised_times_ns);
   HANDOFF_ASSIGN_OR_RETURN(std::shared_ptr<const JobGraph> selected, select_results(job, plan));
   HANDOFF_ASSIGN_OR_RETURN(selected, protect_complete_results(std::move(selected), plan));
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
-                           make_resumed_graph(*selected, plan.get_skipped_tasks(), supplied_contents,
+                           make_resumed_graph(*selected, plan.get_kept_tasks(), supplied_contents,
                                               std::move(expected_digests), std::move(times.limits_ns)));
   if (!results_directory.empty())
     add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);

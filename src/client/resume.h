@@ -19,7 +19,7 @@ struct ResumedJob {
   std::vector<uint32_t> kept_ancestors;        // As in Manifest.
   std::vector<std::string> unrelated_results;  // Those in the directory that the job does not have. Sorted.
   std::vector<std::pair<TaskIndex, std::string>> explanations;  // Why each remaining task runs.
-  uint64_t skipped_task_count = 0;                              // Without [files] entries.
+  uint64_t kept_task_count = 0;                                 // Without [files] entries.
   uint64_t remaining_task_count = 0;
   uint64_t current_result_count = 0;
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.

@@ -42,7 +42,7 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultIn
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
       is_selected_(std::move(is_selected)),
-      is_skipped_(graph.get_task_count()) {
+      is_task_kept_(graph.get_task_count()) {
   is_selected_.resize(graph.get_task_count(), true);
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (find_digest(task).value_or(DigestRecord{}).is_nondeterministic)
@@ -52,23 +52,23 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultIn
   if (options.reruns_checks) std::ranges::replace(check_states_, State::kCurrent, State::kUnrecorded);
   find_outside_causes();
   if (options.verifies_results) verify_results(inventory, options.reads_all_results);
-  select_skipped_tasks();
-  if (compare_environments(options.environment)) select_skipped_tasks();
+  select_kept_tasks();
+  if (compare_environments(options.environment)) select_kept_tasks();
   collect_outside_changes();
   if (options.held_job) compare_held_job(*options.held_job);
   find_supplied_tasks(options);
-  const auto has_changed = [&](TaskIndex task) { return !is_skipped_[task] && is_new_or_changed(task); };
+  const auto has_changed = [&](TaskIndex task) { return !is_task_kept_[task] && is_new_or_changed(task); };
   if (std::ranges::any_of(graph.get_topological_order(), has_changed) ||
       std::ranges::count(results_, State::kOtherFingerprint, &Result::state) > 0)
     definition_changes_ =
-        list_definition_changes(graph, is_skipped_, manifest, inventory.get_store().read_definitions());
+        list_definition_changes(graph, is_task_kept_, manifest, inventory.get_store().read_definitions());
 }
 
-void ResumePlan::select_skipped_tasks() {
+void ResumePlan::select_kept_tasks() {
   // An outdated result makes more tasks run, which may outdate more results.
   do {
     for (const TaskIndex task : std::views::reverse(graph_.get_topological_order())) {
-      is_skipped_[task] =
+      is_task_kept_[task] =
           !graph_.get_settings(task).is_upload && check_states_[task] <= State::kCurrent && !find_required_output(task);
     }
   } while (mark_changed_ancestors());
@@ -132,22 +132,22 @@ bool ResumePlan::compare_environments(const EnvironmentDigests& environment) {
                                                        : manifest_.get_environment(assumed_token_).digests);
   bool has_marked = false;
   for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
-    if (outside_changes_.list_changed_variables(task, token).empty() || !is_skipped_[task]) return;
+    if (outside_changes_.list_changed_variables(task, token).empty() || !is_task_kept_[task]) return;
     state = State::kOtherEnvironment;
     has_marked = true;
   });
   return has_marked;
 }
 
-// The outdated results of skipped tasks are not selected, so their changes do not matter.
+// The outdated results of kept tasks are not selected, so their changes do not matter.
 void ResumePlan::collect_outside_changes() {
   std::set<const std::set<std::string>*> name_sets;
   for_each_record(State::kOtherEnvironment, [&](TaskIndex task, uint64_t token, State&) {
-    if (!is_skipped_[task]) name_sets.insert(&outside_changes_.list_changed_variables(task, token));
+    if (!is_task_kept_[task]) name_sets.insert(&outside_changes_.list_changed_variables(task, token));
   });
   for (const std::set<std::string>* names : name_sets) changed_variables_.insert(names->begin(), names->end());
   for_each_record(State::kOutsideCause, [&](TaskIndex task, uint64_t token, State&) {
-    if (!is_skipped_[task]) outside_causes_.emplace(*outside_changes_.find_cause(task, token));
+    if (!is_task_kept_[task]) outside_causes_.emplace(*outside_changes_.find_cause(task, token));
   });
 }
 
@@ -156,7 +156,7 @@ void ResumePlan::compare_held_job(const HeldJob& held_job) {
   for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
     const std::set<std::string>& names = outside_changes_.list_changed_variables(task, token);
     changed_variables_.insert(names.begin(), names.end());
-    const std::string* change = is_skipped_[task] ? nullptr : outside_changes_.find_cause(task, token);
+    const std::string* change = is_task_kept_[task] ? nullptr : outside_changes_.find_cause(task, token);
     if (change != nullptr) outside_causes_.emplace(*change);
     if (change != nullptr || !names.empty()) outdated_held_tasks_.push_back(task);
   }
@@ -177,7 +177,7 @@ void ResumePlan::find_supplied_tasks(const ResumeOptions& options) {
       add_task(task, results_[object].record->job.token);
       break;
     }
-    if (options.held_job && !is_skipped_[task] && !graph_.get_settings(task).is_upload &&
+    if (options.held_job && !is_task_kept_[task] && !graph_.get_settings(task).is_upload &&
         !std::ranges::binary_search(outdated_held_tasks_, task))
       add_task(task, shorten_token(options.held_job->token));
   }
@@ -212,7 +212,7 @@ std::optional<DigestRecord> ResumePlan::find_digest(TaskIndex task) const {
 
 std::optional<TaskIndex> ResumePlan::find_remaining_consumer(ObjectIndex object) const {
   const auto consumers = graph_.get_consumers(object);
-  const auto consumer = std::ranges::find_if(consumers, [&](TaskIndex task) { return !is_skipped_[task]; });
+  const auto consumer = std::ranges::find_if(consumers, [&](TaskIndex task) { return !is_task_kept_[task]; });
   return consumer == consumers.end() ? std::nullopt : std::optional(*consumer);
 }
 
@@ -248,17 +248,17 @@ bool ResumePlan::mark_changed_ancestors() {
       const bool is_deterministic =
           !graph_.has_consumed_log(task) && find_required_digest(graph_, manifest_, task) != 0 &&
           !nondeterministic_commands_.contains(graph_.get_data().get_template(task).arguments);
-      revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
+      revision = is_task_kept_[task] || is_deterministic ? digest->revision : UINT64_MAX;
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {
       const State state = results_[object].state;
-      if (!is_skipped_[task] && (state == State::kOtherEnvironment || state == State::kOutsideCause))
+      if (!is_task_kept_[task] && (state == State::kOtherEnvironment || state == State::kOutsideCause))
         revision = UINT64_MAX;
     }
     for (const ObjectIndex input : graph_.get_inputs(task)) {
       const TaskIndex producer = graph_.get_producer(input);
-      revision =
-          std::max({revision, revisions[producer], get_log_revision(graph_, manifest_, input, !is_skipped_[producer])});
+      revision = std::max(
+          {revision, revisions[producer], get_log_revision(graph_, manifest_, input, !is_task_kept_[producer])});
     }
     const auto mark_if_older = [&](uint64_t own_revision, State* state) {
       if (own_revision >= revision) return;
@@ -279,13 +279,13 @@ std::vector<uint64_t> ResumePlan::list_expected_digests() const {
   std::vector<uint64_t> digests(graph_.get_task_count());
   std::vector<bool> has_current_descendant(graph_.get_task_count());
   for (const TaskIndex task : std::views::reverse(graph_.get_topological_order())) {
-    if (!is_skipped_[task]) digests[task] = graph_.get_expected_digest(task);
+    if (!is_task_kept_[task]) digests[task] = graph_.get_expected_digest(task);
     if (!has_current_descendant[task] && check_states_[task] != State::kCurrent &&
         std::ranges::none_of(graph_.get_outputs(task), [&](ObjectIndex object) { return is_kept(object); })) {
       continue;
     }
     for (const ObjectIndex input : graph_.get_inputs(task)) has_current_descendant[graph_.get_producer(input)] = true;
-    if (!is_skipped_[task] && digests[task] == 0) digests[task] = find_digest(task).value_or(DigestRecord{}).digest;
+    if (!is_task_kept_[task] && digests[task] == 0) digests[task] = find_digest(task).value_or(DigestRecord{}).digest;
   }
   return digests;
 }

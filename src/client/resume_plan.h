@@ -48,10 +48,10 @@ class ResumePlan {
   ResumePlan(const JobGraph& graph, const Manifest& manifest, ResultInventory& inventory, const ResumeOptions& options,
              std::vector<bool> is_selected = {});
 
-  // By task. False for [files] entries.
-  const std::vector<bool>& get_skipped_tasks() const { return is_skipped_; }
+  // By task: whether it need not run. False for [files] entries.
+  const std::vector<bool>& get_kept_tasks() const { return is_task_kept_; }
   bool is_kept(ObjectIndex object) const {
-    return is_skipped_[graph_.get_producer(object)] && results_[object].state == State::kCurrent;
+    return is_task_kept_[graph_.get_producer(object)] && results_[object].state == State::kCurrent;
   }
   // Includes those that are not kept, because their producer runs for another output.
   uint64_t count_current_results() const { return std::ranges::count(results_, State::kCurrent, &Result::state); }
@@ -70,7 +70,7 @@ class ResumePlan {
   // Returns for each task the digest that it must reproduce, or 0 unless it runs and the graph has one or something
   // current descends from it.
   std::vector<uint64_t> list_expected_digests() const;
-  // Returns why `task`, which is not skipped, runs.
+  // Returns why `task`, which is not kept, runs.
   std::string explain_task(TaskIndex task) const;
   // Returns the tasks that must not be adopted from the held job, because something outside their fingerprints has
   // changed.
@@ -116,13 +116,13 @@ class ResumePlan {
   // Returns whether it has outdated anything.
   bool compare_environments(const EnvironmentDigests& environment);
   void collect_outside_changes();
-  void select_skipped_tasks();
+  void select_kept_tasks();
   void compare_held_job(const HeldJob& held_job);
   void find_supplied_tasks(const ResumeOptions& options);
   void verify_results(ResultInventory& inventory, bool reads_all);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
   std::optional<DigestRecord> find_digest(TaskIndex task) const;
-  // Returns an output for which `task` must run. Requires that `is_skipped_` is final for its consumers.
+  // Returns an output for which `task` must run. Requires that `is_task_kept_` is final for its consumers.
   std::optional<ObjectIndex> find_required_output(TaskIndex task) const;
   bool mark_changed_ancestors();
   bool is_new_or_changed(TaskIndex task) const;
@@ -139,7 +139,7 @@ class ResumePlan {
   std::vector<Result> results_;      // By object.
   std::vector<State> check_states_;  // By task.
   std::vector<bool> is_selected_;
-  std::vector<bool> is_skipped_;
+  std::vector<bool> is_task_kept_;
   std::set<StringId> nondeterministic_commands_;  // The arguments of each task whose outputs are known to vary.
   std::map<TaskIndex, std::vector<std::string>> definition_changes_;
   std::vector<TaskIndex> outdated_held_tasks_;

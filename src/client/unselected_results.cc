@@ -10,7 +10,7 @@ namespace handoff {
 
 absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& manifest, ResultInventory& inventory,
                                         const ResumeOptions& options, const std::vector<bool>& is_selected,
-                                        const std::vector<bool>& is_skipped, std::vector<uint64_t>* expected_digests) {
+                                        const std::vector<bool>& is_kept, std::vector<uint64_t>* expected_digests) {
   // A changed variable outdates a result only if the user has chosen that.
   VariableChoices choices = merge_choices(options.choices, manifest.choices);
   choices.try_emplace("*", VariableChoice::kIgnore);
@@ -28,8 +28,7 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
   const auto requires_same_log = [&](TaskIndex task) {
     return std::ranges::any_of(graph.get_outputs(task), [&](ObjectIndex output) {
       return is_log(graph, output) && std::ranges::any_of(graph.get_consumers(output), [&](TaskIndex consumer) {
-               return leads_to_result[consumer] || is_protected(consumer) ||
-                      (!is_skipped[consumer] && is_protected(task));
+               return leads_to_result[consumer] || is_protected(consumer) || (!is_kept[consumer] && is_protected(task));
              });
     });
   };
@@ -38,7 +37,7 @@ absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& m
   for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
     if (!leads_to_result[task] && !is_protected(task)) continue;
     for (const ObjectIndex input : graph.get_inputs(task)) leads_to_result[graph.get_producer(input)] = true;
-    if (is_skipped[task]) continue;
+    if (is_kept[task]) continue;
     const std::optional<uint64_t> digest = requires_same_log(task) ? 0 : find_required_digest(graph, manifest, task);
     if (!digest) continue;
     (*expected_digests)[task] = *digest;

@@ -7,11 +7,11 @@
 
 namespace handoff {
 
-// Sets the element of `expected_digests` of each task that is not `is_skipped` and that a current result outside
+// Sets the element of `expected_digests` of each task that is not `is_kept` and that a current result outside
 // `is_selected` descends from. Fails if such a task is not known to be deterministic. Reads no result.
 absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& manifest, ResultInventory& inventory,
                                         const ResumeOptions& options, const std::vector<bool>& is_selected,
-                                        const std::vector<bool>& is_skipped, std::vector<uint64_t>* expected_digests);
+                                        const std::vector<bool>& is_kept, std::vector<uint64_t>* expected_digests);
 
 // Fails if the planned `job`, which has --only, and the live job of `other_claim` may make their results from different
 // runs of a task. `manifest` must be the one of the plan, and must have been read after the claim.

@@ -168,8 +168,9 @@ uint32_t GraphBuilder::add_output_list(std::vector<OutputRecord> outputs,
   std::vector<std::string_view> names;
   for (const OutputRecord& output : outputs) {
     const std::string_view name = data_.get_string(output.name);
+    if (output.is_optional) data_.skip_condition_offsets = {0};
     if (const char* problem = find_path_problem(name))
-      reject_key({"outputs"}, "output name {} {}", quote_text(name), problem);
+      reject_key({output.is_optional ? "optional_outputs" : "outputs"}, "output name {} {}", quote_text(name), problem);
     output_positions_.try_emplace({output_list, output.name}, names.size());
     names.push_back(name);
   }
@@ -287,7 +288,17 @@ void GraphBuilder::add_input(ObjectIndex object, AxisMask mask, bool is_optional
   data_.is_input_optional.back() = 1;
 }
 
+void GraphBuilder::add_entry_match(ObjectIndex object) {
+  if (!data_.skip_condition_offsets.empty()) data_.skip_conditions.push_back(object);
+}
+
+void GraphBuilder::finish_entry() {
+  add_entry_match(kEndOfCondition);
+  check_limit(data_.skip_conditions.size(), 2 * kMaxInputCount, "entries of \"inputs\" and their matches", {"inputs"});
+}
+
 void GraphBuilder::finish_inputs() {
+  if (!data_.skip_condition_offsets.empty()) data_.skip_condition_offsets.push_back(data_.skip_conditions.size());
   const auto inputs = std::span(data_.input_objects).subspan(data_.input_offsets.back());
   check_limit(inputs.size(), kMaxInputsPerTask, "inputs of one task", {"inputs"});
   check_limit(data_.input_objects.size(), kMaxInputCount, "inputs", {"inputs"});
@@ -375,8 +386,7 @@ void GraphBuilder::add_uploads(std::span<const File* const> files, JobGraph* gra
       reject_at(file->location, "cannot read {}: {}", graph->get_object_name(file->object),
                 get_message(content.status()));
     }
-    graph->data_.uploads.push_back(
-        {content->size_bytes, content->checksum, file->object, content->is_directory, content->modified_at_ns});
+    graph->data_.uploads.push_back(make_upload_record(file->object, *content));
     job->upload_paths.emplace(file->object, file->path);
   }
 }
@@ -393,11 +403,14 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   add_imports();
   if (options_.hash_files) add_spellings(&data_);
   external_table_.extract_inputs(std::bind_front(&GraphBuilder::add_warning, this), &data_);
+  if (!data_.skip_condition_offsets.empty())
+    data_.skip_condition_offsets.resize(data_.tasks.size() + 1, data_.skip_conditions.size());
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
     reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",
               describe_cycle(*graph, cycle));
   }
+  graph->prune_skip_conditions();
   for (const auto find_task : {find_oversized_task, find_unexecutable_task}) {
     if (const std::optional<OversizedTask> oversized = find_task(*graph))
       reject_at(get_location(oversized->task), "{}", oversized->message);

@@ -75,6 +75,10 @@ class GraphBuilder {
   // Ignores an object that the current task reads already, unless `mask` is known to give it a distinct path. The
   // required inputs of a task must precede its optional ones.
   void add_input(ObjectIndex object, AxisMask mask, bool is_optional, bool is_distinct_path = false);
+  // Call these for each entry of `inputs`: the first for each object that it matches, also a repeated one, and then the
+  // second.
+  void add_entry_match(ObjectIndex object);
+  void finish_entry();
   void finish_inputs();
 
   // get_location(task) is the location of an error in the inputs of `task`.

@@ -62,6 +62,9 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.external_offsets);
   function(data.external_inputs);
   function(data.external_listings);
+  function(data.containers);
+  function(data.skip_condition_offsets);
+  function(data.skip_conditions);
 }
 
 // Returns the stored size of an element. An earlier version has a prefix of the fields.
@@ -69,6 +72,7 @@ template <typename Element>
 size_t get_stored_bytes(uint32_t version) {
   if (std::is_same_v<Element, TaskTemplate> && version == 1) return offsetof(TaskTemplate, retry_memory);
   if (std::is_same_v<Element, TaskTemplate> && version == 2) return offsetof(TaskTemplate, background_timeout_ms);
+  if (std::is_same_v<Element, TaskTemplate> && version <= 4) return offsetof(TaskTemplate, container);
   if (std::is_same_v<Element, UploadRecord> && version == 1) return offsetof(UploadRecord, modified_at_ns);
   return sizeof(Element);
 }
@@ -77,6 +81,16 @@ template <typename Element>
 void append_elements(const Element* elements, size_t count, std::string* bytes) {
   static_assert(std::has_unique_object_representations_v<Element>, "a stored record must have no padding");
   bytes->append(reinterpret_cast<const char*>(elements), count * sizeof(Element));
+}
+
+template <typename Array>
+void append_array(const Array& array, uint32_t version, std::string* bytes) {
+  using Element = Array::value_type;
+  const size_t element_bytes = get_stored_bytes<Element>(version);
+  const uint64_t count = array.size();
+  append_elements(&count, 1, bytes);
+  if (element_bytes == sizeof(Element)) return append_elements(array.data(), count, bytes);
+  for (const Element& element : array) append_elements(reinterpret_cast<const char*>(&element), element_bytes, bytes);
 }
 
 void require_valid(bool condition, const char* description) {
@@ -145,6 +159,11 @@ class GraphValidator {
                   "input object");
     for (const SpellingRecord& spelling : data_.spellings) get_string(spelling.key);
     validate_external_inputs();
+    validate_skip_conditions();
+    for (const ContainerRecord& container : data_.containers) {
+      require_valid(!get_string(container.location).empty(), "container");
+      get_string(container.version);
+    }
     require_valid(data_.source_paths.empty() || data_.source_paths.back() == '\0', "source paths");
     require_valid(data_.results_epoch.size() == (data_.results_url.empty() ? 0 : 1), "results epoch");
     uint64_t next_object = 0;
@@ -195,9 +214,31 @@ class GraphValidator {
     }
   }
 
+  // Requires that the tasks and their inputs are valid.
+  void validate_skip_conditions() const {
+    if (data_.skip_condition_offsets.empty()) return;
+    require_valid(data_.skip_condition_offsets.size() == data_.tasks.size() + 1 &&
+                      are_valid_offsets(data_.skip_condition_offsets, data_.skip_conditions.size()),
+                  "skip condition offsets");
+    std::vector<bool> is_input(object_count_);
+    for (TaskIndex task = 0; task < data_.tasks.size(); ++task) {
+      const auto inputs = get_row(data_.input_offsets, data_.input_objects, task);
+      for (const ObjectIndex input : inputs) is_input[input] = true;
+      ObjectIndex previous = kEndOfCondition;
+      for (const ObjectIndex object : data_.get_skip_conditions(task)) {
+        require_valid(
+            object == kEndOfCondition ? previous != kEndOfCondition : object < object_count_ && is_input[object],
+            "skip condition");
+        previous = object;
+      }
+      require_valid(previous == kEndOfCondition, "skip condition");
+      for (const ObjectIndex input : inputs) is_input[input] = false;
+    }
+  }
+
   void validate_template(const TaskTemplate& task_template) {
     require_valid(!find_path_problem(get_string(task_template.name)), "task name");
-    require_valid(task_template.kind <= TemplateKind::kSkipped, "task kind");
+    require_valid(task_template.kind <= TemplateKind::kKept, "task kind");
     require_valid(!get_list(task_template.arguments).empty() || task_template.kind == TemplateKind::kFile, "command");
     get_list(task_template.environment);
     get_list(task_template.output_patterns);
@@ -206,6 +247,7 @@ class GraphValidator {
     value_counts_.push_back(std::ranges::count(get_list(task_template.variable_names), '\0'));
     require_valid(task_template.axis_count <= std::min(kMaxAxesPerArray, value_counts_.back()), "axis count");
     require_valid(task_template.array < data_.arrays.size(), "array index");
+    require_valid(task_template.container <= data_.containers.size(), "container index");
     require_valid(task_template.cpus > 0, "cpus");
     require_valid(task_template.rerun <= static_cast<uint8_t>(RerunMode::kNever), "rerun mode");
   }
@@ -271,11 +313,7 @@ std::string encode_graph(const GraphData& data, uint32_t version) {
   std::string bytes;
   bytes.reserve(size_bytes);
   append_elements(&header, 1, &bytes);
-  for_each_array(data, header.version, [&](const auto& array) {
-    const uint64_t count = array.size();
-    append_elements(&count, 1, &bytes);
-    append_elements(array.data(), count, &bytes);
-  });
+  for_each_array(data, header.version, [&](const auto& array) { append_array(array, header.version, &bytes); });
   const Checksum checksum = hash_bytes(bytes);
   append_elements(&checksum, 1, &bytes);
   return bytes;

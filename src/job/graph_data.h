@@ -19,8 +19,8 @@ inline constexpr StringId kNoValue = UINT32_MAX;
 
 enum class TemplateKind : uint8_t {
   kCommand,
-  kFile,     // A [files] entry: an upload, or an import if it has an ImportRecord.
-  kSkipped,  // A task that --resume replaces with an upload.
+  kFile,  // A [files] entry: an upload, or an import if it has an ImportRecord.
+  kKept,  // A task that --resume or --only does not run. Its results that other tasks read are uploads.
 };
 
 // The key `background`: what happens to the processes that a command leaves.
@@ -54,6 +54,9 @@ struct TaskTemplate {
   BackgroundMode background = BackgroundMode::kWait;
   uint16_t wrapper_length = 0;              // As in TaskSpec. Always 0 in version 3.
   StringId output_patterns = kEmptyString;  // A list; see output_patterns.h.
+  // Versions 3 and 4 of the stored format end here.
+  uint32_t container = 0;  // One more than an index into GraphData::containers. 0: none.
+  uint32_t speculate = 0;
 };
 
 struct TaskRecord {
@@ -67,7 +70,8 @@ struct TaskRecord {
 struct OutputRecord {
   StringId name = kEmptyString;
   StringId label = kEmptyString;  // The tab-separated values of the axes that were expanded.
-  uint32_t is_result = 0;
+  uint16_t is_result = 0;
+  uint16_t is_optional = 0;  // From `optional_outputs`. Always 0 up to version 4.
 };
 
 struct ArrayRecord {
@@ -79,10 +83,20 @@ struct UploadRecord {
   uint64_t size_bytes = 0;
   Checksum checksum;
   ObjectIndex object = 0;
-  uint32_t is_directory = 0;
+  uint16_t is_directory = 0;
+  uint16_t is_absent = 0;  // Always 0 up to version 4.
   // Version 1 of the stored format ends here.
   int64_t modified_at_ns = 0;
+
+  ObjectContent get_content() const {
+    return {size_bytes, checksum, is_directory != 0, modified_at_ns, is_absent != 0};
+  }
 };
+
+inline UploadRecord make_upload_record(ObjectIndex object, const ObjectContent& content) {
+  return {content.size_bytes,   content.checksum,  object,
+          content.is_directory, content.is_absent, content.modified_at_ns};
+}
 
 // The letter case of the variables that a column gives to the tasks of one step. Releases up to 0.5.0 also stored the
 // state of absolute paths in these records.
@@ -112,6 +126,13 @@ struct ImportRecord {
   uint32_t is_directory = 0;
 };
 
+// The image of the key `container`. The fields are those of ExternalRecord.
+struct ContainerRecord {
+  uint64_t path_hash = 0;
+  StringId location = kEmptyString;
+  StringId version = kEmptyString;
+};
+
 struct JobRecord {
   StringId name = kEmptyString;
   int32_t priority = 0;
@@ -121,6 +142,9 @@ struct JobRecord {
 // Bit i is set if the value of the producer's axis i is a directory in the path of an input.
 using AxisMask = uint8_t;
 inline constexpr AxisMask kAllAxes = 0xff;
+
+// Follows the objects of each condition in GraphData::skip_conditions.
+inline constexpr ObjectIndex kEndOfCondition = UINT32_MAX;
 
 // Row `index` of a table that is stored as `elements` and one more offset than it has rows.
 template <typename Element>
@@ -170,6 +194,10 @@ struct GraphData {
   std::vector<uint32_t> external_offsets;        // Empty, or one row per task.
   std::vector<uint32_t> external_inputs;         // Indexes into `external_records`.
   std::vector<uint64_t> external_listings;       // hash_external_listing for each entry that a TOML step lists.
+  std::vector<ContainerRecord> containers;
+  // A skip condition has the objects of one entry of `inputs`, each of which may be absent. See skip_conditions.h.
+  std::vector<uint32_t> skip_condition_offsets;  // Empty, or one row per task.
+  std::vector<ObjectIndex> skip_conditions;
 
   StringId append_string(std::string_view text) {
     string_bytes.append(text);
@@ -178,6 +206,10 @@ struct GraphData {
   }
   std::span<const uint32_t> get_external_inputs(TaskIndex task) const {
     return external_offsets.empty() ? std::span<const uint32_t>() : get_row(external_offsets, external_inputs, task);
+  }
+  std::span<const ObjectIndex> get_skip_conditions(TaskIndex task) const {
+    return skip_condition_offsets.empty() ? std::span<const ObjectIndex>()
+                                          : get_row(skip_condition_offsets, skip_conditions, task);
   }
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};
@@ -234,7 +266,7 @@ std::vector<ResourceCount> decode_resources(std::string_view list);
 
 inline constexpr uint32_t kGraphVersion = 5;
 
-// An earlier `version` leaves out the later arrays. Versions 1 and 2 cannot be encoded.
+// An earlier `version` leaves out the later arrays and fields. Versions 1 and 2 cannot be encoded.
 std::string encode_graph(const GraphData& data, uint32_t version = kGraphVersion);
 // Checks the framing, every index and every name. JobGraph::create checks the rest.
 absl::StatusOr<GraphData> decode_graph(std::string_view bytes);

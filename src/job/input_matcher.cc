@@ -538,11 +538,14 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
         matcher.for_each_input(task, &assignment, [&](TaskIndex producer, ObjectIndex object) {
           has_input = has_matched[&matcher - matchers.data()] = true;
           if (!reads_input_list) check_not_hidden(matcher, producer, object);
+          if (!element.is_optional) builder->add_entry_match(object);
           if (!is_mixed || paths.add_path(producer, object, matcher.get_mask()))
             builder->add_input(object, matcher.get_mask(), element.is_optional, is_mixed);
         });
       });
-      if (!matcher.is_last_of_element() || std::exchange(has_input, false) || element.is_optional) continue;
+      if (!matcher.is_last_of_element()) continue;
+      if (!element.is_optional) builder->finish_entry();
+      if (std::exchange(has_input, false) || element.is_optional) continue;
       reject_key(element.key_path,
                  "task {} has an input that matches nothing: each file of {} has an empty cell in its rows; use "
                  "\"optional_inputs\" or \"where\"",

@@ -21,6 +21,7 @@ struct ArraySummary {
   uint32_t task_count = 0;
   uint32_t output_count = 0;
   uint32_t result_count = 0;
+  uint32_t skippable_task_count = 0;
   TaskIndex example_task = 0;  // The first of those with the most inputs.
 };
 
@@ -29,6 +30,7 @@ struct Sandbox {
   std::vector<std::string> inputs;
   std::vector<std::string> external_inputs;
   std::vector<std::string> outputs;
+  std::vector<std::string> optional_outputs;
   std::vector<std::string> results;
 };
 
@@ -45,7 +47,7 @@ JobSummary summarize_job(const JobGraph& graph) {
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     const TaskSettings& settings = graph.get_settings(task);
     if (settings.is_upload || settings.is_import) {
-      job.file_count += !settings.is_skipped;
+      job.file_count += !settings.is_kept;
       continue;
     }
     ArraySummary& array = job.arrays[settings.array];
@@ -53,6 +55,7 @@ JobSummary summarize_job(const JobGraph& graph) {
     if (array.task_count++ == 0 || graph.get_inputs(task).size() > graph.get_inputs(array.example_task).size()) {
       array.example_task = task;
     }
+    array.skippable_task_count += graph.may_be_skipped(task) ? 1 : 0;
     array.output_count += graph.get_output_count(task);
     for (const ObjectIndex object : graph.get_outputs(task)) array.result_count += graph.is_result(object);
   }
@@ -79,16 +82,17 @@ Sandbox describe_sandbox(const JobGraph& graph, TaskIndex task) {
   }
   ObjectIndex object = graph.get_first_output(task);
   for (const std::string& name : spec.output_names()) {
-    sandbox.outputs.push_back("out/" + name);
+    (graph.is_optional_output(object) ? sandbox.optional_outputs : sandbox.outputs).push_back("out/" + name);
     if (graph.is_result(object)) sandbox.results.push_back(graph.get_object_name(object));
     ++object;
   }
   return sandbox;
 }
 
-void append_lines(std::string_view label, const std::vector<std::string>& lines, std::string* text) {
+void append_lines(std::string_view label, const std::vector<std::string>& lines, std::string* text,
+                  std::string_view suffix = "") {
   for (size_t index = 0; index < std::min(lines.size(), kMaxListedCount); ++index) {
-    *text += fmt::format("    {:<7}{}\n", label, lines[index]);
+    *text += fmt::format("    {:<7}{}{}\n", label, lines[index], suffix);
   }
   if (lines.size() > kMaxListedCount)
     *text += fmt::format("    {:<7}... and {} more\n", label, lines.size() - kMaxListedCount);
@@ -106,14 +110,17 @@ std::string describe_job(const JobGraph& graph) {
                                  format_count(job.file_count, "input file"), format_count(job.output_count, "output"),
                                  format_count(job.result_count, "result"));
   for (const ArraySummary& array : std::span(job.arrays).first(std::min(job.arrays.size(), kMaxListedArrayCount))) {
-    text += fmt::format("\n{}: {}, {}, {}\n  sandbox of {}\n", array.name, format_count(array.task_count, "task"),
-                        format_count(array.output_count, "output"), format_count(array.result_count, "result"),
-                        graph.get_task_name(array.example_task));
+    text += fmt::format(
+        "\n{}: {}{}, {}, {}\n  sandbox of {}\n", array.name, format_count(array.task_count, "task"),
+        array.skippable_task_count > 0 ? fmt::format(" ({} may be skipped)", array.skippable_task_count) : "",
+        format_count(array.output_count, "output"), format_count(array.result_count, "result"),
+        graph.get_task_name(array.example_task));
     const Sandbox sandbox = describe_sandbox(graph, array.example_task);
     append_lines("env", sandbox.variables, &text);
     append_lines("input", sandbox.inputs, &text);
     append_lines("input", sandbox.external_inputs, &text);
     append_lines("output", sandbox.outputs, &text);
+    append_lines("output", sandbox.optional_outputs, &text, " (optional)");
     append_lines("result", sandbox.results, &text);
   }
   if (job.arrays.size() > kMaxListedArrayCount)
@@ -155,6 +162,7 @@ std::string describe_job_as_json(const JobGraph& graph) {
     writer.StartObject();
     write_string("name", array.name);
     write_counts(array);
+    if (array.skippable_task_count > 0) write_count("skippable_task_count", array.skippable_task_count);
     writer.Key("example");
     writer.StartObject();
     write_string("task", graph.get_task_name(array.example_task));
@@ -162,6 +170,7 @@ std::string describe_job_as_json(const JobGraph& graph) {
     write_list("inputs", sandbox.inputs);
     if (!sandbox.external_inputs.empty()) write_list("external_inputs", sandbox.external_inputs);
     write_list("outputs", sandbox.outputs);
+    if (!sandbox.optional_outputs.empty()) write_list("optional_outputs", sandbox.optional_outputs);
     write_list("results", sandbox.results);
     writer.EndObject();
     writer.EndObject();

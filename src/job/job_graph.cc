@@ -15,6 +15,7 @@
 #include "job/job_limits.h"
 #include "job/names.h"
 #include "job/output_patterns.h"
+#include "job/skip_conditions.h"
 #include "job/task_size.h"
 
 namespace handoff {
@@ -91,8 +92,8 @@ JobGraph::JobGraph(GraphData data) : data_(std::move(data)), name_(data_.get_str
 void JobGraph::index_settings() {
   const auto make_key = [](const TaskTemplate& source) {
     return std::tuple(source.cpus, source.memory_bytes, source.disk_hint_bytes, source.retries, source.rerun,
-                      source.kind, source.array, source.copy_inputs, source.retry_delay_ms, source.retry_memory,
-                      source.resources);
+                      source.kind, source.array, source.copy_inputs, source.speculate, source.retry_delay_ms,
+                      source.retry_memory, source.resources);
   };
   absl::flat_hash_map<decltype(make_key({})), uint32_t> indexes;
   std::vector<uint32_t> indexes_by_template;
@@ -108,9 +109,10 @@ void JobGraph::index_settings() {
                          .retries = source.retries,
                          .rerun = is_upload ? RerunMode::kNever : static_cast<RerunMode>(source.rerun),
                          .is_upload = is_upload,
-                         .is_skipped = source.kind == TemplateKind::kSkipped,
+                         .is_kept = source.kind == TemplateKind::kKept,
                          .array = source.array,
                          .copy_inputs = source.copy_inputs != 0,
+                         .speculate = source.speculate != 0,
                          .retry_delay_us = source.retry_delay_ms * kMillisecond,
                          .retry_memory_bytes = decode_retry_memory(data_.get_string(source.retry_memory)),
                          .resources = decode_resources(data_.get_string(source.resources))});
@@ -124,13 +126,14 @@ void JobGraph::index_outputs() {
   for (TaskIndex task = 0; task < get_task_count(); ++task) {
     first_outputs_[task + 1] = first_outputs_[task] + data_.get_outputs(task).size();
   }
+  has_optional_outputs_ = std::ranges::any_of(data_.outputs, &OutputRecord::is_optional);
   producers_.resize(first_outputs_.back());
   is_result_.resize(first_outputs_.back());
   for (TaskIndex task = 0; task < get_task_count(); ++task) {
     ObjectIndex object = first_outputs_[task];
     for (const OutputRecord& output : data_.get_outputs(task)) {
       if (output.is_result && !get_settings(task).is_upload) is_result_[object] = true;
-      if (output.is_result && data_.get_template(task).kind == TemplateKind::kSkipped) ++kept_result_count_;
+      if (output.is_result && data_.get_template(task).kind == TemplateKind::kKept) ++kept_result_count_;
       producers_[object++] = task;
     }
   }
@@ -258,6 +261,38 @@ std::vector<TaskIndex> JobGraph::sort_topologically() {
   return {};
 }
 
+void JobGraph::prune_skip_conditions() {
+  if (data_.skip_condition_offsets.empty()) return;
+  std::vector<bool> is_skippable(get_task_count());
+  // The inputs from [external] have left the graph, and their indexes are out of range.
+  const auto may_be_absent = [&](ObjectIndex object) {
+    return object < get_object_count() && (is_skippable[producers_[object]] || is_optional_output(object));
+  };
+  for (const TaskIndex task : topological_order_) is_skippable[task] = !find_absent_entry(task, may_be_absent).empty();
+  std::vector<uint32_t> offsets = {0};
+  std::vector<ObjectIndex> conditions;
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    for (std::span<const ObjectIndex> row = data_.get_skip_conditions(task); !row.empty();) {
+      const std::span<const ObjectIndex> objects = take_skip_condition(&row);
+      if (!std::ranges::all_of(objects, may_be_absent)) continue;
+      conditions.insert(conditions.end(), objects.begin(), objects.end());
+      conditions.push_back(kEndOfCondition);
+    }
+    offsets.push_back(conditions.size());
+  }
+  data_.skip_condition_offsets = std::move(offsets);
+  data_.skip_conditions = std::move(conditions);
+}
+
+std::span<const ObjectIndex> JobGraph::find_absent_entry(TaskIndex task,
+                                                         absl::FunctionRef<bool(ObjectIndex)> is_absent) const {
+  for (std::span<const ObjectIndex> row = data_.get_skip_conditions(task); !row.empty();) {
+    if (const std::span<const ObjectIndex> objects = take_skip_condition(&row); std::ranges::all_of(objects, is_absent))
+      return objects;
+  }
+  return {};
+}
+
 // Nothing that changes when an unrelated task is added may enter a fingerprint. So it covers HANDOFF_TASK_INDEX only if
 // the task's command, `env` or an input file names that variable.
 void JobGraph::find_index_users(const std::vector<bool>& does_object_name_index) {
@@ -291,9 +326,17 @@ void JobGraph::compute_fingerprints(ExternalHasher add_external_inputs) {
                                   .get_value());
     // Killing a background writer, or ignoring its failure, changes the outputs.
     template_hashes.back() += static_cast<uint64_t>(source.background);
+    if (source.container == 0) continue;
+    const ContainerRecord& container = data_.containers[source.container - 1];
+    template_hashes.back() = Fingerprint()
+                                 .add_number(template_hashes.back())
+                                 .add_number(container.path_hash)
+                                 .add_text(data_.get_string(container.version))
+                                 .get_value();
   }
   std::vector<uint64_t> name_hashes;
-  for (const OutputRecord& output : data_.outputs) name_hashes.push_back(hash_bytes(data_.get_string(output.name)).low);
+  for (const OutputRecord& output : data_.outputs)
+    name_hashes.push_back(hash_bytes(data_.get_string(output.name)).low + output.is_optional);
 
   // The fingerprint of an object's producer, combined with the object's name.
   std::vector<uint64_t> object_hashes(get_object_count());
@@ -327,6 +370,8 @@ void JobGraph::compute_fingerprints(ExternalHasher add_external_inputs) {
     for (uint32_t input = data_.input_offsets[task]; input < data_.input_offsets[task + 1]; ++input) {
       fingerprint.add_number(object_hashes[data_.input_objects[input]] + data_.input_masks[input]);
     }
+    for (const ObjectIndex object : data_.get_skip_conditions(task))
+      fingerprint.add_number(object == kEndOfCondition ? 0 : object_hashes[object]);
     if (const UploadRecord* upload = get_settings(task).is_upload ? find_upload(first_outputs_[task]) : nullptr) {
       fingerprint.add_number(upload->checksum.low).add_number(upload->checksum.high).add_number(upload->is_directory);
     }
@@ -356,13 +401,13 @@ const UploadRecord* JobGraph::find_upload(ObjectIndex object) const {
 std::optional<ObjectContent> JobGraph::find_delivered_content(ObjectIndex object) const {
   const auto result = std::ranges::lower_bound(data_.delivered_results, object, {}, &UploadRecord::object);
   if (result == data_.delivered_results.end() || result->object != object) return std::nullopt;
-  return ObjectContent{result->size_bytes, result->checksum, result->is_directory != 0};
+  return result->get_content();
 }
 
 ObjectContent JobGraph::get_upload_content(ObjectIndex object) const {
   const UploadRecord* upload = find_upload(object);
   HANDOFF_CHECK(upload != nullptr, "object={} is not an upload with consumers", object);
-  return {upload->size_bytes, upload->checksum, upload->is_directory != 0, upload->modified_at_ns};
+  return upload->get_content();
 }
 
 std::optional<pb::VersionedSource> JobGraph::find_import_source(TaskIndex task) const {
@@ -373,6 +418,15 @@ std::optional<pb::VersionedSource> JobGraph::find_import_source(TaskIndex task) 
   source.set_version(std::string(data_.get_string(import->version)));
   source.set_size_bytes(import->size_bytes);
   source.set_is_directory(import->is_directory != 0);
+  return source;
+}
+
+std::optional<pb::VersionedSource> JobGraph::find_container(TaskIndex task) const {
+  const uint32_t number = data_.get_template(task).container;
+  if (number == 0) return std::nullopt;
+  pb::VersionedSource source;
+  source.set_location(std::string(data_.get_string(data_.containers[number - 1].location)));
+  source.set_version(std::string(data_.get_string(data_.containers[number - 1].version)));
   return source;
 }
 
@@ -402,13 +456,14 @@ std::optional<TaskIndex> JobGraph::find_task(std::string_view name) const {
 
 void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
                                google::protobuf::RepeatedField<uint32_t>* input_objects,
-                               const std::function<bool(ObjectIndex)>& is_absent) const {
+                               const std::function<bool(ObjectIndex)>& is_left_out) const {
   const TaskTemplate& source = data_.get_template(task);
   spec->Clear();
   spec->set_name(get_task_name(task));
   spec->set_index(data_.tasks[task].index_in_array);
   spec->set_cpus(get_settings(task).cpus);
   if (get_settings(task).is_import) *spec->mutable_import_source() = *find_import_source(task);
+  if (source.container != 0) *spec->mutable_container() = *find_container(task);
   spec->set_memory_bytes(source.memory_bytes);
   spec->set_timeout_ms(source.timeout_ms);
   spec->set_keep_logs(source.keep_logs);
@@ -449,7 +504,7 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   input_objects->Reserve(input_objects->size() + objects.size());
   spec->mutable_input_paths()->Reserve(objects.size());
   for (size_t index = 0; index < objects.size(); ++index) {
-    if (is_absent && is_absent(objects[index])) continue;
+    if (is_left_out && is_left_out(objects[index])) continue;
     input_objects->Add(objects[index]);
     const TaskIndex producer = producers_[objects[index]];
     const OutputRecord& output = data_.outputs[get_output_record_index(objects[index])];
@@ -465,6 +520,7 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
 
   spec->mutable_output_names()->Reserve(get_output_count(task));
   for (const OutputRecord& output : data_.get_outputs(task)) {
+    if (output.is_optional) spec->add_optional_outputs(spec->output_names_size());
     spec->add_output_names()->assign(data_.get_string(output.name));
     if (output.label == kEmptyString) continue;
     pad_labels(spec->mutable_output_labels(), spec->output_names_size())->assign(data_.get_string(output.label));

@@ -30,15 +30,16 @@ struct TaskSettings {
   uint64_t disk_hint_bytes = 0;
   uint32_t retries = 2;
   RerunMode rerun = RerunMode::kConsistent;
-  // The submitter pushes the outputs that have consumers: a [files] entry, or a task that --resume skips.
+  // The submitter pushes the outputs that have consumers: a [files] entry, or a task that --resume keeps.
   // Such a task has no inputs and no results, and its `rerun` is kNever.
   bool is_upload = false;
   // A worker copies the one output from a URL of [files]. Such a task has no inputs, no command and cpus=0. One whose
   // output nothing needs is an upload without consumers instead, so that it never runs.
   bool is_import = false;
-  bool is_skipped = false;  // By --resume. Its outputs are in the results directory, and can be uploaded at any time.
-  uint32_t array = 0;       // Index for get_array.
+  bool is_kept = false;  // By --resume. Its outputs are in the results directory, and can be uploaded at any time.
+  uint32_t array = 0;    // Index for get_array.
   bool copy_inputs = false;
+  bool speculate = false;
   TimeUs retry_delay_us = 0;                 // Before the first retry. It doubles with each further one.
   std::vector<uint64_t> retry_memory_bytes;  // The values of `memory` after the first. Non-decreasing.
   std::vector<ResourceCount> resources;      // Sorted by name. Every count is positive.
@@ -108,12 +109,25 @@ class JobGraph {
   bool is_optional_input(TaskIndex task, ObjectIndex object) const {
     return std::ranges::binary_search(optional_inputs_, std::pair(task, object));
   }
+  // Whether the job has an optional output. No object of any other job is absent, and none of its tasks is skipped.
+  bool has_optional_outputs() const { return has_optional_outputs_; }
+  bool is_optional_output(ObjectIndex object) const {
+    return data_.outputs[get_output_record_index(object)].is_optional != 0;
+  }
+  // Takes time linear in the outputs of `task`.
+  bool has_optional_outputs(TaskIndex task) const {
+    return has_optional_outputs_ && std::ranges::any_of(data_.get_outputs(task), &OutputRecord::is_optional);
+  }
+  // Whether an entry of the task's `inputs` may match only absent outputs.
+  bool may_be_skipped(TaskIndex task) const { return !data_.get_skip_conditions(task).empty(); }
+  // Returns the objects of the first entry of the task's `inputs` for all of which `is_absent` is true, or nothing.
+  std::span<const ObjectIndex> find_absent_entry(TaskIndex task, absl::FunctionRef<bool(ObjectIndex)> is_absent) const;
   ObjectIndex get_first_output(TaskIndex task) const { return first_outputs_[task]; }
   uint32_t get_output_count(TaskIndex task) const { return first_outputs_[task + 1] - first_outputs_[task]; }
   // Returns the object indexes of the outputs of `task`.
   auto get_outputs(TaskIndex task) const { return std::views::iota(first_outputs_[task], first_outputs_[task + 1]); }
   // Covers the command, the environment, the input paths, the content of uploads, the URL and the version of imports
-  // and of external inputs, and the producers' fingerprints.
+  // and of external inputs, the container, the skip conditions, and the producers' fingerprints.
   uint64_t get_fingerprint(TaskIndex task) const { return data_.tasks[task].fingerprint; }
   // The digest of outputs that `task` must reproduce, because --resume keeps results that descend from them. 0: any.
   uint64_t get_expected_digest(TaskIndex task) const {
@@ -132,7 +146,7 @@ class JobGraph {
   // Whether get_kept_result_count includes `object`.
   bool is_kept_result(ObjectIndex object) const {
     const TaskIndex task = get_producer(object);
-    return get_settings(task).is_skipped && data_.get_outputs(task)[object - get_first_output(task)].is_result != 0;
+    return get_settings(task).is_kept && data_.get_outputs(task)[object - get_first_output(task)].is_result != 0;
   }
 
   TaskIndex get_producer(ObjectIndex object) const { return producers_[object]; }
@@ -141,13 +155,15 @@ class JobGraph {
     return get_row(consumer_offsets_, consumers_, object);
   }
   bool is_result(ObjectIndex object) const { return is_result_[object]; }
-  // The results of the tasks that --resume skips, for which is_result is false.
+  // The results of the tasks that --resume keeps, for which is_result is false.
   uint32_t get_kept_result_count() const { return kept_result_count_; }
   // Requires that the producer is an upload and that `object` has consumers. Takes logarithmic time.
   ObjectContent get_upload_content(ObjectIndex object) const;
   std::span<const UploadRecord> get_uploads() const { return data_.uploads; }
   // Returns the source of a [files] entry that is a URL, whether or not it is needed. Takes logarithmic time.
   std::optional<pb::VersionedSource> find_import_source(TaskIndex task) const;
+  // Returns the image in which the command of `task` runs.
+  std::optional<pb::VersionedSource> find_container(TaskIndex task) const;
   // Every task after all of its producers.
   std::span<const TaskIndex> get_topological_order() const { return topological_order_; }
   // The tasks that have neither results nor consumers, so that only their success matters. Without uploads. Ascending.
@@ -170,9 +186,9 @@ class JobGraph {
   std::optional<TaskIndex> find_task(std::string_view name) const;
 
   // Fills `spec`, and appends the object of each of its input_paths to `input_objects`. Leaves out the objects for
-  // which `is_absent` is true.
+  // which `is_left_out` is true.
   void build_task_spec(TaskIndex task, pb::TaskSpec* spec, google::protobuf::RepeatedField<uint32_t>* input_objects,
-                       const std::function<bool(ObjectIndex)>& is_absent = nullptr) const;
+                       const std::function<bool(ObjectIndex)>& is_left_out = nullptr) const;
 
   const GraphData& get_data() const { return data_; }
 
@@ -196,6 +212,8 @@ class JobGraph {
   absl::Status check_uploads() const;
   // Returns the tasks of a cycle, each an input of the one before it, or nothing if there is no cycle.
   std::vector<TaskIndex> sort_topologically();
+  // Removes the skip conditions with an object that is never absent. Requires `topological_order_`.
+  void prune_skip_conditions();
   // Sets GraphData::omits_index. `does_object_name_index` is empty or has one element per object.
   void find_index_users(const std::vector<bool>& does_object_name_index);
   void compute_fingerprints(ExternalHasher add_external_inputs);
@@ -213,6 +231,7 @@ class JobGraph {
   std::vector<TaskIndex> producers_;
   std::vector<bool> is_result_;
   uint32_t kept_result_count_ = 0;
+  bool has_optional_outputs_ = false;
   // Empty unless a task reads one object under two paths.
   std::vector<uint32_t> distinct_input_offsets_;
   std::vector<ObjectIndex> distinct_inputs_;

@@ -228,6 +228,17 @@ void set_retries(TaskKeys* keys) {
     keys->warnings.push_back({"\"retry_delay\" has no effect with retries=0", "", {"retry_delay"}});
 }
 
+void warn_of_wildcards(std::string_view key, const std::vector<std::string_view>& outputs, TaskKeys* keys) {
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    if (outputs[index].find('*') == std::string_view::npos) continue;
+    keys->warnings.push_back({fmt::format("output {} is a literal name, because \"{}\" has no wildcards; write the "
+                                          "files into a directory and declare that directory",
+                                          quote_text(outputs[index]), key),
+                              "",
+                              {key, index}});
+  }
+}
+
 bool has_placeholder(const Value& value) {
   if (value.IsArray()) return std::ranges::any_of(value.GetArray(), has_placeholder);
   if (!value.IsObject()) return value.IsString() && get_view(value).find('{') != std::string_view::npos;
@@ -386,8 +397,8 @@ const KeyParser<JobKeys> kJobParsers[] = {
 
 void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   keys->name = keys->array = std::nullopt;
-  for (auto* strings :
-       {&keys->axes, &keys->conditions, &keys->inputs, &keys->optional_inputs, &keys->outputs, &keys->results})
+  for (auto* strings : {&keys->axes, &keys->conditions, &keys->inputs, &keys->optional_inputs, &keys->outputs,
+                        &keys->optional_outputs, &keys->results})
     strings->clear();
   TaskCommand& command = keys->command;
   for (std::string* list : {&command.arguments, &command.environment, &command.retry_memory, &command.resources})
@@ -402,15 +413,8 @@ void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   const auto member = object.FindMember("command");
   if (member == object.MemberEnd() || member->value.IsNull()) reject_job("the required key \"command\" is missing");
   set_retries(keys);
-  for (size_t index = 0; index < keys->outputs.size(); ++index) {
-    if (keys->outputs[index].find('*') == std::string_view::npos) continue;
-    keys->warnings.push_back(
-        {fmt::format("output {} is a literal name, because \"outputs\" has no wildcards; write the "
-                     "files into a directory and declare that directory",
-                     quote_text(keys->outputs[index])),
-         "",
-         {"outputs", index}});
-  }
+  warn_of_wildcards("outputs", keys->outputs, keys);
+  warn_of_wildcards("optional_outputs", keys->optional_outputs, keys);
 }
 
 void parse_resource_key(std::string_view key, const Value& value, TaskKeys* keys) {

@@ -36,6 +36,7 @@ struct TaskKeys {
   std::vector<std::string_view> inputs;
   std::vector<std::string_view> optional_inputs;
   std::vector<std::string_view> outputs;
+  std::vector<std::string_view> optional_outputs;
   std::vector<std::string_view> results;
   uint32_t max_concurrent = 0;
   std::optional<uint32_t> retries;

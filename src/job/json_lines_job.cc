@@ -127,11 +127,13 @@ class JsonLinesCompiler {
   // Most tasks repeat the output list of an earlier one.
   uint32_t get_output_list(const TaskLine& task) {
     const bool keep_logs = task.command.settings.keep_logs;
-    const auto [entry, is_new] = output_lists_[{task.output_count, keep_logs}].try_emplace(task.output_names);
+    const auto [entry, is_new] =
+        output_lists_[{task.output_count, task.optional_output_count, keep_logs}].try_emplace(task.output_names);
     if (!is_new) return entry->second;
     std::string_view names = task.output_names;
     std::vector<OutputRecord> outputs;
     while (outputs.size() < task.output_count) outputs.push_back({builder_.intern_string(take_element(&names))});
+    for (OutputRecord& output : std::span(outputs).last(task.optional_output_count)) output.is_optional = 1;
     std::vector<std::string_view> results;
     while (!names.empty()) results.push_back(take_element(&names));
     return entry->second = builder_.add_output_list(std::move(outputs), results, keep_logs);
@@ -199,9 +201,11 @@ class JsonLinesCompiler {
           const auto [first, count, is_optional] = inputs.ranges[index];
           for (ObjectIndex object = first; object < first + count; ++object) {
             builder_.add_input(object, 0, is_optional);
+            if (!is_optional) builder_.add_entry_match(object);
             if (!external_.objects.empty() && object >= external_.first_object)
               builder_.get_external_table().add_listing("", job_keys_.external[object - external_.first_object].first);
           }
+          if (!is_optional) builder_.finish_entry();
         }
         builder_.finish_inputs();
       }
@@ -295,8 +299,8 @@ class JsonLinesCompiler {
   absl::flat_hash_map<std::string_view, TaskIndex> task_indexes_;
   FileSection files_;
   FileSection external_;
-  // By output count and keep_logs, then by TaskLine::output_names.
-  std::map<std::pair<uint32_t, bool>, absl::flat_hash_map<std::string, uint32_t>> output_lists_;
+  // By the two output counts and keep_logs, then by TaskLine::output_names.
+  std::map<std::tuple<uint32_t, uint32_t, bool>, absl::flat_hash_map<std::string, uint32_t>> output_lists_;
 };
 
 }  // namespace

@@ -83,12 +83,14 @@ void add_task_line(const TaskKeys& keys, uint32_t line, ParsedChunk* chunk) {
   TaskLine task{.line = line,
                 .input_count = static_cast<uint32_t>(keys.inputs.size() + keys.optional_inputs.size()),
                 .optional_input_count = static_cast<uint32_t>(keys.optional_inputs.size()),
-                .output_count = static_cast<uint32_t>(keys.outputs.size()),
+                .output_count = static_cast<uint32_t>(keys.outputs.size() + keys.optional_outputs.size()),
+                .optional_output_count = static_cast<uint32_t>(keys.optional_outputs.size()),
                 .max_concurrent = keys.max_concurrent,
                 .name = *keys.name,
                 .array = keys.array,
                 .command = keys.command};
   for (const std::string_view name : keys.outputs) append_element(name, &task.output_names);
+  for (const std::string_view name : keys.optional_outputs) append_element(name, &task.output_names);
   for (const std::string_view name : keys.results) append_element(name, &task.output_names);
   chunk->tasks.push_back(std::move(task));
   for (const std::string_view input : keys.inputs) chunk->inputs.push_back(input.data());

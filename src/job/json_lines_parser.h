@@ -23,7 +23,8 @@ struct TaskLine {
   uint32_t line = 0;
   uint32_t input_count = 0;  // Including the optional ones, which come last.
   uint32_t optional_input_count = 0;
-  uint32_t output_count = 0;
+  uint32_t output_count = 0;  // Likewise.
+  uint32_t optional_output_count = 0;
   uint32_t max_concurrent = 0;
   std::string_view name;
   std::optional<std::string_view> array;

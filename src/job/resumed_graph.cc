@@ -33,7 +33,7 @@ void separate_supplied_outputs(const JobGraph& graph, GraphData& data) {
     const TaskIndex task = graph.get_producer(upload.object);
     if (!is_read[upload.object] || std::exchange(previous_task, task) != task) continue;
     OutputRecord output = data.get_outputs(task)[upload.object - graph.get_first_output(task)];
-    output.is_result = 0;  // The skipped task counts it as a kept result.
+    output.is_result = 0;  // The kept task counts it as a kept result.
     data.outputs.push_back(output);
     TaskRecord& record = data.tasks.emplace_back(TaskRecord(data.tasks[task]));
     record.output_list = finish_output_list(data);
@@ -43,9 +43,13 @@ void separate_supplied_outputs(const JobGraph& graph, GraphData& data) {
     data.uploads.push_back(upload);
   }
   std::erase_if(data.uploads, [&](const UploadRecord& upload) { return new_objects.contains(upload.object); });
-  for (ObjectIndex& input : data.input_objects) {
-    if (const auto entry = new_objects.find(input); entry != new_objects.end()) input = entry->second;
+  for (std::vector<ObjectIndex>* inputs : {&data.input_objects, &data.skip_conditions}) {
+    for (ObjectIndex& input : *inputs) {
+      if (const auto entry = new_objects.find(input); entry != new_objects.end()) input = entry->second;
+    }
   }
+  if (!data.skip_condition_offsets.empty())
+    data.skip_condition_offsets.resize(data.tasks.size() + 1, data.skip_conditions.size());
   data.input_offsets.resize(data.tasks.size() + 1, data.input_objects.size());
   if (!data.expected_digests.empty()) data.expected_digests.resize(data.tasks.size());
   if (!data.output_time_limits_ns.empty()) data.output_time_limits_ns.resize(data.tasks.size(), INT64_MAX);
@@ -56,15 +60,15 @@ void separate_supplied_outputs(const JobGraph& graph, GraphData& data) {
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
-    const JobGraph& graph, const std::vector<bool>& is_skipped,
+    const JobGraph& graph, const std::vector<bool>& is_kept,
     const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests,
     std::vector<int64_t> output_time_limits_ns) {
-  HANDOFF_CHECK(is_skipped.size() == graph.get_task_count(), "is_skipped has {} elements for {} tasks",
-                is_skipped.size(), graph.get_task_count());
+  HANDOFF_CHECK(is_kept.size() == graph.get_task_count(), "is_kept has {} elements for {} tasks", is_kept.size(),
+                graph.get_task_count());
   const GraphData& original = graph.get_data();
   const auto is_replaced = [&](TaskIndex task) {
-    // An import whose consumers are all skipped does not run in any case.
-    return is_skipped[task] && original.get_template(task).kind == TemplateKind::kCommand;
+    // An import whose consumers are all kept does not run in any case.
+    return is_kept[task] && original.get_template(task).kind == TemplateKind::kCommand;
   };
   GraphData data = original;
   data.expected_digests = std::move(expected_digests);
@@ -73,15 +77,16 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
   data.input_objects.clear();
   data.input_masks.clear();
   data.is_input_optional.clear();
-  absl::flat_hash_map<uint32_t, uint32_t> skipped_templates;
+  data.skip_conditions.clear();
+  absl::flat_hash_map<uint32_t, uint32_t> kept_templates;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (is_replaced(task)) {
       uint32_t& template_index = data.tasks[task].template_index;
-      const auto [entry, is_new] = skipped_templates.try_emplace(template_index, data.templates.size());
+      const auto [entry, is_new] = kept_templates.try_emplace(template_index, data.templates.size());
       if (is_new) {
-        TaskTemplate& skipped = data.templates.emplace_back(original.templates[template_index]);
-        skipped.kind = TemplateKind::kSkipped;
-        skipped.keep_logs = 0;  // The logs are uploaded like any other output.
+        TaskTemplate& kept = data.templates.emplace_back(original.templates[template_index]);
+        kept.kind = TemplateKind::kKept;
+        kept.keep_logs = 0;  // The logs are uploaded like any other output.
       }
       template_index = entry->second;
     } else {
@@ -92,14 +97,13 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
       copy_row(original.input_objects, &data.input_objects);
       copy_row(original.input_masks, &data.input_masks);
       if (!original.is_input_optional.empty()) copy_row(original.is_input_optional, &data.is_input_optional);
+      std::ranges::copy(original.get_skip_conditions(task), std::back_inserter(data.skip_conditions));
     }
+    if (!data.skip_condition_offsets.empty()) data.skip_condition_offsets[task + 1] = data.skip_conditions.size();
     data.input_offsets.push_back(data.input_objects.size());
   }
   for (const auto& [object, content] : supplied_contents) {
-    if (is_replaced(graph.get_producer(object))) {
-      data.uploads.push_back(
-          {content.size_bytes, content.checksum, object, content.is_directory, content.modified_at_ns});
-    }
+    if (is_replaced(graph.get_producer(object))) data.uploads.push_back(make_upload_record(object, content));
   }
   std::ranges::sort(data.uploads, {}, &UploadRecord::object);
   separate_supplied_outputs(graph, data);
@@ -122,7 +126,7 @@ std::vector<bool> find_unneeded_tasks(const JobGraph& graph, std::vector<bool> i
 void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,
                            std::map<ObjectIndex, std::string>* paths) {
   for (const UploadRecord& upload : graph.get_uploads()) {
-    if (!graph.get_settings(graph.get_producer(upload.object)).is_skipped) continue;
+    if (!graph.get_settings(graph.get_producer(upload.object)).is_kept || upload.is_absent) continue;
     paths->try_emplace(upload.object, results_directory / graph.get_object_name(upload.object));
   }
 }
@@ -132,7 +136,7 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& gra
   data.held_job_token = std::move(takeover.token);
   data.outdated_held_tasks = std::move(takeover.outdated_tasks);
   for (const auto& [object, content] : takeover.delivered_results)
-    data.delivered_results.push_back({content.size_bytes, content.checksum, object, content.is_directory});
+    data.delivered_results.push_back(make_upload_record(object, content));
   return JobGraph::create(std::move(data));
 }
 
@@ -193,6 +197,10 @@ uint64_t hash_job_definition(const JobGraph& graph) {
     data.tasks[task].fingerprint = 0;  // It covers the versions.
     for (const uint32_t index : data.get_external_inputs(task))
       external_hash += mix_bits(hash_external_input(data, data.external_records[index], 0) + task);
+  }
+  // Version 3 of the encoding lacks this flag. The fingerprints cover the other later fields of a template.
+  for (size_t index = 0; index < data.templates.size(); ++index) {
+    if (data.templates[index].speculate) external_hash += mix_bits(index + 1);
   }
   // These strings are the last ones, and depend on the release and on the files.
   absl::flat_hash_set<StringId> appended_strings;

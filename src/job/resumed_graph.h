@@ -12,16 +12,16 @@
 
 namespace handoff {
 
-// Returns `graph` with each task for which `is_skipped` is set turned into an upload without inputs and results. Task
+// Returns `graph` with each task for which `is_kept` is set turned into an upload without inputs and results. Task
 // and object indexes, names, input paths and fingerprints are unchanged. `supplied_contents` must have every output of
-// a skipped task that a remaining task reads; other entries are ignored. [files] entries keep their content, whether
-// `is_skipped` marks them or not. `expected_digests` is empty or has JobGraph::get_expected_digest of each task, and
+// a kept task that a remaining task reads; other entries are ignored. [files] entries keep their content, whether
+// `is_kept` marks them or not. `expected_digests` is empty or has JobGraph::get_expected_digest of each task, and
 // `output_time_limits_ns` likewise.
 //
-// Where remaining tasks read several outputs of a skipped task, they get each but the first from an appended upload
+// Where remaining tasks read several outputs of a kept task, they get each but the first from an appended upload
 // with the same names, so that each output is uploaded when its own consumers need it.
 absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
-    const JobGraph& graph, const std::vector<bool>& is_skipped,
+    const JobGraph& graph, const std::vector<bool>& is_kept,
     const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests = {},
     std::vector<int64_t> output_time_limits_ns = {});
 
@@ -29,7 +29,7 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
 std::vector<bool> find_unneeded_tasks(const JobGraph& graph, std::vector<bool> is_target,
                                       const std::map<ObjectIndex, ObjectContent>& supplied_contents = {});
 
-// Adds the path in `results_directory` of each supplied output of a skipped task of `graph`.
+// Adds the path in `results_directory` of each supplied output of a kept task of `graph`.
 void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,
                            std::map<ObjectIndex, std::string>* paths);
 
@@ -37,7 +37,7 @@ void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& r
 struct HeldJobTakeover {
   std::string token;                      // Of the held job. The scheduler ignores a job that is no longer held.
   std::vector<TaskIndex> outdated_tasks;  // Ascending. They run even if their fingerprints are unchanged.
-  // The results that the results directory has although their producers are not skipped. A task that is adopted with
+  // The results that the results directory has although their producers are not kept. A task that is adopted with
   // these bytes does not deliver them again.
   std::map<ObjectIndex, ObjectContent> delivered_results;
 };

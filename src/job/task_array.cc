@@ -60,6 +60,8 @@ class ArrayOutputs {
       return expansions;
     };
     outputs_ = parse_patterns("outputs", keys.outputs);
+    for (Expansion& output : parse_patterns("optional_outputs", keys.optional_outputs))
+      outputs_.emplace_back(std::move(output)).is_optional = true;
     for (const Expansion& output : outputs_) array->output_patterns.push_back(output.pattern);
     results_ = parse_patterns("results", keys.results);
     key_axes_ = space.select_related(axes, placeholders);
@@ -86,7 +88,7 @@ class ArrayOutputs {
       for (const AxisId axis : expansion.free_axes)
         values.push_back(builder_.get_data().get_string((*assignment)[axis]));
       const std::string label = fmt::format("{}", fmt::join(values, "\t"));
-      outputs.push_back({builder_.intern_string(name), builder_.intern_string(label)});
+      outputs.push_back({builder_.intern_string(name), builder_.intern_string(label), 0, expansion.is_optional});
     });
     std::vector<std::string> result_names;
     for_each_name(results_, assignment,
@@ -100,6 +102,7 @@ class ArrayOutputs {
     NamePattern pattern;
     Selection selection;
     AxisList free_axes;
+    bool is_optional = false;
   };
 
   static uint64_t count_names(const std::vector<Expansion>& expansions, const Assignment& assignment,

@@ -117,7 +117,7 @@ std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, const Dependen
   // Kept results are left out, because order_kept_results places them afterwards.
   for (const UploadRecord& upload : graph.get_uploads()) {
     const TaskIndex task = graph.get_producer(upload.object);
-    if (!graph.get_settings(task).is_skipped) hints[task] += static_cast<double>(upload.size_bytes);
+    if (!graph.get_settings(task).is_kept) hints[task] += static_cast<double>(upload.size_bytes);
   }
   const std::vector<TaskIndex> depth_first_order = order_depth_first(graph);
   preferred_order =

@@ -7,7 +7,7 @@ namespace handoff {
 namespace {
 
 bool is_kept_result(const JobGraph& graph, ObjectIndex object) {
-  return graph.get_settings(graph.get_producer(object)).is_skipped;
+  return graph.get_settings(graph.get_producer(object)).is_kept;
 }
 
 class UploadSequencer {
@@ -19,7 +19,7 @@ class UploadSequencer {
   std::vector<TaskIndex> reorder_tasks(std::span<const TaskIndex> order) && {
     const auto is_read = [&](ObjectIndex object) { return !graph_.get_consumers(object).empty(); };
     for (const TaskIndex task : order) {
-      if (graph_.get_settings(task).is_skipped && std::ranges::any_of(graph_.get_outputs(task), is_read)) continue;
+      if (graph_.get_settings(task).is_kept && std::ranges::any_of(graph_.get_outputs(task), is_read)) continue;
       for (std::optional<TaskIndex> next = task; next; next = take_next_consumer()) append_with_ancestors(*next);
     }
     return std::move(order_);

@@ -25,12 +25,17 @@ struct ObjectContent {
   Checksum checksum;
   bool is_directory = false;   // The bytes are an archive of a directory.
   int64_t modified_at_ns = 0;  // Since 1970; 0: unknown.
+  bool is_absent = false;      // An optional output that was not written, or an output of a skipped task.
 
   // Ignores the modification time, which differs between attempts that write the same bytes.
   bool operator==(const ObjectContent& other) const {
-    return size_bytes == other.size_bytes && checksum == other.checksum && is_directory == other.is_directory;
+    return size_bytes == other.size_bytes && checksum == other.checksum && is_directory == other.is_directory &&
+           is_absent == other.is_absent;
   }
 };
+
+// Its checksum is zero, and so differs from that of an empty file.
+inline constexpr ObjectContent kAbsentContent = {.is_absent = true};
 
 // Names one attempt's version of an output. `object` identifies both the task and the output.
 struct ObjectId {
@@ -63,7 +68,8 @@ inline ObjectContent from_proto(const pb::ObjectContent& content) {
   return {content.size_bytes(),
           {content.checksum_low(), content.checksum_high()},
           content.is_directory(),
-          content.modified_at_ns()};
+          content.modified_at_ns(),
+          content.is_absent()};
 }
 
 inline void to_proto(const ObjectId& id, pb::ObjectId* message) {
@@ -84,6 +90,7 @@ inline void to_proto(const ObjectContent& content, pb::ObjectContent* message) {
   message->set_checksum_high(content.checksum.high);
   message->set_is_directory(content.is_directory);
   message->set_modified_at_ns(content.modified_at_ns);
+  message->set_is_absent(content.is_absent);
 }
 
 // The finalizer of SplitMix64: a bijection that is the same in every process.

@@ -37,14 +37,14 @@ def test_quick_start(tmp_path):
         output = run_script("".join(read_code_blocks("docs/quick-start.md", "sh")), tmp_path)
     finally:
         run_handoff("cluster", "stop", "--directory", tmp_path / "cluster", exit_code=None)
-    assert "2 tasks are skipped and 3 remain" in output
+    assert "2 tasks are kept and 3 remain" in output
     assert re.findall(r"^\d+$", output, re.MULTILINE) == ["3", "4", "5"]
     assert re.search(r"task split/S4 failed: attempt 3 .*chr2\.tsv", output)
 
 
 def test_storage_page(tmp_path):
     output = run_script(read_code_blocks("docs/storage.md", "sh")[0], tmp_path)
-    assert "2 tasks are skipped and 2 remain" in output
+    assert "2 tasks are kept and 2 remain" in output
     assert re.findall(r"^\d+$", output, re.MULTILINE) == ["100", "300"]
 
 

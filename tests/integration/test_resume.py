@@ -320,4 +320,4 @@ def test_current_result_is_counted_although_its_producer_runs(cluster, results):
     (results / "c/result").unlink()
     arguments = ("run", job, "--results", results, "--resume")
     assert cluster.get_json(*arguments, "--dry-run")["current_result_count"] == 1
-    assert "1 results are current, 0 tasks are skipped and 2 remain" in cluster.run(*arguments).stderr
+    assert "1 results are current, 0 tasks are kept and 2 remain" in cluster.run(*arguments).stderr

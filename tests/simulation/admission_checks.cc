@@ -38,7 +38,7 @@ uint64_t count_stored_bytes(const JobHistory& job, const std::function<bool(Task
 uint64_t count_saved_bytes(const JobHistory& job) {
   return count_stored_bytes(job, [&](TaskIndex task) {
     return job.get_rerun_mode(task) == RerunMode::kNever && job.journaled.tasks[task].committed_attempt != 0 &&
-           !job.graph.get_settings(task).is_skipped;
+           !job.graph.get_settings(task).is_kept;
   });
 }
 

@@ -34,7 +34,7 @@ DiskDemand::DiskDemand(const JobGraph& graph) : graph_(graph), object_bytes_(com
 
 bool DiskDemand::is_irreplaceable(ObjectIndex object) const {
   const TaskSettings& settings = graph_.get_settings(graph_.get_producer(object));
-  return settings.rerun == RerunMode::kNever && !settings.is_skipped;
+  return settings.rerun == RerunMode::kNever && !settings.is_kept;
 }
 
 bool DiskDemand::may_rerun_consumer(ObjectIndex object, const std::vector<bool>& is_remaining) const {

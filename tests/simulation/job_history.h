@@ -42,7 +42,7 @@ struct JobHistory {
   }
   bool is_input_file(ObjectIndex object) const {
     const TaskSettings& settings = graph.get_settings(graph.get_producer(object));
-    return settings.is_upload && !settings.is_skipped;
+    return settings.is_upload && !settings.is_kept;
   }
   ObjectContent get_content(ObjectIndex object) const { return journaled.objects[object].get_content(); }
   // Null if the attempt has not started.

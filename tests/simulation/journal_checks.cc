@@ -359,7 +359,7 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   const TaskRow& row = job.journaled.tasks[producer];
   if (job.has_stored_copy(object) && !row.is_stale) return false;
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
-  if (job.graph.get_settings(producer).is_skipped) return false;
+  if (job.graph.get_settings(producer).is_kept) return false;
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
   // Only faults of all of its copies destroy a protected object. check_protection says which objects must become one.
   const auto entry = job.protected_objects.find(object);

@@ -269,7 +269,7 @@ struct Job {
   int64_t get_booked_copy_count(TaskIndex task) const {
     return can_recompute_outputs(task) && !totals.mirrors_outputs() ? 1 : booking.copy_count;
   }
-  bool is_skipped(TaskIndex task) const { return graph->get_settings(task).is_skipped; }
+  bool is_skipped(TaskIndex task) const { return graph->get_settings(task).is_kept; }
   bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }
   // Whether consumers that may rerun keep `object` stored after they commit.
   bool is_held_for_reruns(ObjectIndex object) const { return plan->is_hot_object[object] || !can_recompute(object); }

@@ -143,7 +143,7 @@ TEST_F(ResultDirectoryTest, KeepsStagingDirectoryOfLiveCollector) {
   EXPECT_TRUE(fs::exists(ResultDirectory::get_staging_path(directory_.get_path(), kJob.token)));
 }
 
-TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
+TEST_F(ResumeTest, KeepsProducerOnlyIfItsResultsAreFromOneAttempt) {
   const CompiledJob job = get_value(compile_json_lines(
       R"({"name":"p","command":"true","outputs":["a","b"],"results":["a","b"]}
          {"name":"c","command":"true","inputs":["p/*"],"outputs":["x"],"results":["x"]})"));
@@ -153,7 +153,7 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
   struct TestCase {
     std::string_view name;
     ResultRecord second_record;
-    uint64_t expected_skipped_count;
+    uint64_t expected_kept_count;
   };
   const TestCase test_cases[] = {
       {"same attempt", make_record("b", kJob, fingerprint, 1), 1},
@@ -162,15 +162,15 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
       {"other attempt", make_record("b", kJob, fingerprint, 2), 0},
       {"other job", make_record("b", kOtherJob, fingerprint, 1), 0},
   };
-  for (const auto& [name, record, expected_skipped_count] : test_cases) {
+  for (const auto& [name, record, expected_kept_count] : test_cases) {
     // As after a crash between the record and the rename.
     ASSERT_OK(
         append_to_manifest(directory_.get_path(), format_job_line(record.job) + format_result_line("p/b", record)));
     Manifest manifest;
     DirectoryStore store(directory_.get_path());
     const ResumedJob resumed = get_value(plan_resume(job, store, &manifest));
-    EXPECT_EQ(resumed.skipped_task_count, expected_skipped_count) << name;
-    EXPECT_EQ(resumed.job.upload_paths.size(), 2 * expected_skipped_count) << name;
+    EXPECT_EQ(resumed.kept_task_count, expected_kept_count) << name;
+    EXPECT_EQ(resumed.job.upload_paths.size(), 2 * expected_kept_count) << name;
   }
 }
 
@@ -219,7 +219,7 @@ TEST_F(SplitResumeTest, RestoresOwnDigestAfterConcurrentJobChangesIt) {
 }
 
 TEST_F(SplitResumeTest, OutdatesLateResultOfSupersededJob) {
-  // The earlier job skips `split`, so it has no digest for it.
+  // The earlier job keeps `split`, so it has no digest for it.
   ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kJob));
   ASSERT_OK(append_to_manifest(directory_.get_path(), format_planned_line(kJob.token, 0)));
   const auto later = open_directory(kOtherJob);

@@ -121,13 +121,13 @@ TEST(JobGraphTest, MutatedJobFileIsRejectedWithALineOrCompilesToAValidGraph) {
   EXPECT_GT(accepted_count, 1000);
 }
 
-TEST(JobGraphTest, ResumedGraphTurnsSkippedTasksIntoUploads) {
+TEST(JobGraphTest, ResumedGraphTurnsKeptTasksIntoUploads) {
   const auto graph = get_value(compile_json_lines(std::string(kJsonLines), kOptions)).graph;
-  const std::vector<bool> is_skipped = {true, false, true};
-  EXPECT_THAT(get_message(make_resumed_graph(*graph, is_skipped, {}).status()), HasSubstr("a/o"));
+  const std::vector<bool> is_kept = {true, false, true};
+  EXPECT_THAT(get_message(make_resumed_graph(*graph, is_kept, {}).status()), HasSubstr("a/o"));
   const ObjectContent content{5, {6, 7}, true};
   const auto resumed =
-      get_value(JobGraph::parse(get_value(make_resumed_graph(*graph, is_skipped, {{0, content}}))->serialize()));
+      get_value(JobGraph::parse(get_value(make_resumed_graph(*graph, is_kept, {{0, content}}))->serialize()));
   check_invariants(*resumed);
   EXPECT_TRUE(resumed->get_settings(0).is_upload);
   EXPECT_THAT(resumed->get_inputs(0), ElementsAre());

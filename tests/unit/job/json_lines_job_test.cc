@@ -35,7 +35,7 @@ TEST_F(JsonLinesJobTest, ReadsEveryKey) {
   EXPECT_EQ(graph_->get_max_failed_tasks(), 7);
   const TaskSettings& settings = graph_->get_settings(0);
   EXPECT_THAT(settings, testing::FieldsAre(4, uint64_t{2} << 30, 1000, 0, RerunMode::kEquivalent, false, false, false,
-                                           0, false, 0, ElementsAre(), ElementsAre()));
+                                           0, false, false, 0, ElementsAre(), ElementsAre()));
   EXPECT_THAT(graph_->get_array(0), testing::FieldsAre("stage", 3));
   EXPECT_EQ(get_spec("t").timeout_ms(), 1500);
   EXPECT_THAT(get_spec("t").arguments(), ElementsAre("env", "-i", "run"));

@@ -12,7 +12,7 @@ void convert_files_to_kept_results(JobScenario& job) {
   const StringId arguments = data.get_template(0).arguments;
   for (TaskTemplate& task_template : data.templates) {
     if (task_template.kind != TemplateKind::kFile) continue;
-    task_template.kind = TemplateKind::kSkipped;
+    task_template.kind = TemplateKind::kKept;
     task_template.arguments = arguments;
   }
   job.graph = JobGraph::create(std::move(data)).value();
