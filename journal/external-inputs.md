@@ -39,8 +39,11 @@ Release 0.5.0 did not record when it submitted a job. For a path that it did not
 | The birth time of the job's first result | Kept stale results in 6 of about 1,100 random sequences of edits, copies and resumes by a tester (a model): a copy gives each result a new birth time. It also misses a change between the submit and the first delivery |
 | **The modification time of `.handoff/lock`, or of an older result** | None in those 6 and in 400 further sequences. The first command creates that file, and `cp -a` and `rsync -a` keep its time. A result that is no older than its own birth shows a copy that has lost the times, and counts for nothing |
 
-The price is a needless rerun if the input changed between two jobs of the directory. One doubt remains: after a `submit` without `--results`,
-the directory is younger than the job, so a change before both the `collect` and the oldest result is missed.
+The price is a needless rerun if the input changed between two jobs of the directory. After a `submit` without `--results`,
+the directory is younger than the job, so a change before both the `collect` and the oldest result was missed. The manifest of 0.5.0 does not
+tell such a job from others, but each submit with the directory appends a header to `definitions`, and `collect` does not. So the stand-in now
+counts only if there are as many headers as jobs. A submit that failed after its append can still make up for a missing header, and nothing in
+the directory shows that.
 
 The version of a directory leaves out `.handoff`. With it, each resume of an upstream job outdated the readers of its results directory, and no
 other user could declare that.

@@ -11,7 +11,7 @@ namespace handoff {
 
 // Releases up to 0.5.0 did not record when they submitted a job. Returns by token the earliest time that
 // `results_directory` shows for the job: that of the directory's first use, or of an older result. Omits a job whose
-// results have lost their modification times, as by `cp -r`.
+// results have lost their modification times, as by `cp -r`, and all jobs unless each was submitted with the directory.
 std::map<uint64_t, int64_t> read_earliest_job_times(const std::filesystem::path& results_directory,
                                                     const Manifest& manifest);
 

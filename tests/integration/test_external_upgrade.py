@@ -5,10 +5,11 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from external_project import ALL_TASKS, TASKS_OF_A, Project
-from harness import read_tree
+from harness import read_tree, wait_until
 
 STORED_RESULTS = Path(__file__).parent / "stored_results"
 # What release 0.5.0 records for a directory whose only file, a/b, has one byte and the modification time 1.
@@ -86,6 +87,24 @@ def test_change_of_an_unrecorded_file_before_the_first_delivery_outdates_the_res
     assert project.list_remaining_tasks() == []
     write_job("ref", "program")
     assert project.list_remaining_tasks() == ALL_TASKS
+
+
+def test_job_that_was_submitted_without_the_directory_may_be_older_than_any_change(cluster, results, tmp_path):
+    program = tmp_path / "program"
+    program.write_text("old")
+    read_marker, change_marker = tmp_path / "was_read", tmp_path / "was_changed"
+    command = f"text=$(cat {program}); touch {read_marker}; until [ -e {change_marker} ]; do sleep 0.01; done"
+    step = f"[tasks.read]\noutputs = ['o']\nresults = ['o']\ncommand = '{command}; echo $text > out/o'\n"
+    job_id = cluster.run("submit", cluster.write_job(f"external = {{}}\n{step}")).stdout.strip()
+    wait_until(read_marker.exists)
+    program.write_text("new")
+    time.sleep(CLOCK_TICK_SECONDS)
+    change_marker.touch()
+    cluster.run("collect", job_id, "--results", results)
+    downgrade_last_job(SimpleNamespace(results=results), "")
+    job = cluster.write_job(f"external.program = '{program}'\n{step}inputs = ['external/program']")
+    cluster.run("run", job, "--results", results, "--resume")
+    assert read_tree(results) == {"read/o": "new\n"}
 
 
 def test_deleted_file_keeps_its_results_and_is_compared_when_it_returns(project):
