@@ -371,9 +371,9 @@ class CommandLine {
     add_listing(Listing::kJobs, "jobs", "List the jobs",
                 {"running", "collecting", "held", "finished", "failed", "cancelled"});
     add_listing(Listing::kTasks, "tasks", "List a job's tasks",
-                {"waiting", "ready", "running", "finished", "failed", "cancelled"});
+                {"waiting", "ready", "running", "finished", "skipped", "failed", "cancelled"});
     add_listing(Listing::kObjects, "objects", "List a job's objects, their holders and who still needs them",
-                {"pending", "stored", "lost", "deleted"});
+                {"pending", "stored", "absent", "lost", "deleted"});
     add_listing(Listing::kEvents, "events", "List a job's failures, lost workers and reruns",
                 {"submitted", "attempt_failed", "task_failed", "worker_lost", "rerun", "output_changed", "mirroring",
                  "disks_full", "single_copy", "held", "takeover", "ended"});

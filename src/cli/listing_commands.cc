@@ -132,19 +132,27 @@ std::string format_status(const pb::JobStatus& status) {
     fields.insert(fields.end(),
                   {{"Store URL", "store_url"}, {"Spilled", "bytes_spilled"}, {"In store", "bytes_in_store"}});
   std::string text = format_fields(status, fields);
-  text += "\n" + format_table({&status.task_counts()}, {{"WAITING", "waiting"},
-                                                        {"READY", "ready"},
-                                                        {"RUNNING", "running"},
-                                                        {"FINISHED", "finished"},
-                                                        {"FAILED", "failed"},
-                                                        {"CANCELLED", "cancelled"}});
+  const auto select_columns = [&](std::vector<Column> columns) {
+    if (status.task_counts().skipped() == 0)
+      std::erase_if(columns, [](const Column& column) { return column.field == "skipped"; });
+    return columns;
+  };
+  text += "\n" + format_table({&status.task_counts()}, select_columns({{"WAITING", "waiting"},
+                                                                       {"READY", "ready"},
+                                                                       {"RUNNING", "running"},
+                                                                       {"FINISHED", "finished"},
+                                                                       {"SKIPPED", "skipped"},
+                                                                       {"FAILED", "failed"},
+                                                                       {"CANCELLED", "cancelled"}}));
   if (!status.arrays().empty()) {
-    text += "\n" + format_table(list_messages(status.arrays()), {{"ARRAY", "name"},
-                                                                 {"TASKS", "task_count"},
-                                                                 {"RUNNING", "running"},
-                                                                 {"FINISHED", "finished"},
-                                                                 {"FAILED", "failed"},
-                                                                 {"MEAN RUN TIME", "mean_run_seconds"}});
+    text +=
+        "\n" + format_table(list_messages(status.arrays()), select_columns({{"ARRAY", "name"},
+                                                                            {"TASKS", "task_count"},
+                                                                            {"RUNNING", "running"},
+                                                                            {"FINISHED", "finished"},
+                                                                            {"SKIPPED", "skipped"},
+                                                                            {"FAILED", "failed"},
+                                                                            {"MEAN RUN TIME", "mean_run_seconds"}}));
   }
   if (!status.notes().empty() || !status.errors().empty()) text += "\n";
   for (const std::string& note : status.notes()) text += fmt::format("Note: {}\n", note);

@@ -23,17 +23,21 @@ constexpr size_t kBarWidth = 20;
 
 uint64_t count_tasks(const pb::TaskCounts& counts) {
   return counts.waiting() + counts.ready() + counts.running() + counts.finished() + counts.failed() +
-         counts.cancelled();
+         counts.cancelled() + counts.skipped();
 }
 
 std::string format_counts(const pb::JobStatus& status) {
   const pb::TaskCounts& counts = status.task_counts();
-  std::string text = fmt::format("{}/{} tasks", counts.finished(), count_tasks(counts));
+  std::string text = fmt::format("{}/{} tasks", counts.finished(), count_tasks(counts) - counts.skipped());
+  if (counts.skipped() > 0) text += fmt::format(", {} skipped", counts.skipped());
   if (counts.running() > 0) text += fmt::format(", {} running", counts.running());
   if (counts.failed() > 0) text += fmt::format(", {} failed", counts.failed());
   if (status.rerun_count() > 0) text += fmt::format(", {} reruns", status.rerun_count());
   if (status.result_count() > 0) {
-    text += fmt::format(", {}/{} results", status.delivered_result_count(), status.result_count());
+    const uint64_t absent_count = status.absent_result_count();
+    text += fmt::format(", {}/{} results", status.delivered_result_count() - absent_count,
+                        status.result_count() - absent_count);
+    if (absent_count > 0) text += fmt::format(", {} absent", absent_count);
   }
   return text;
 }
@@ -107,7 +111,8 @@ void ProgressDisplay::show_status(const pb::JobStatus& status) {
 
 void ProgressDisplay::draw_status(const pb::JobStatus& status) {
   const uint64_t task_count = std::max<uint64_t>(1, count_tasks(status.task_counts()));
-  const std::string bar(kBarWidth * status.task_counts().finished() / task_count, '#');
+  const std::string bar(kBarWidth * (status.task_counts().finished() + status.task_counts().skipped()) / task_count,
+                        '#');
   std::string text =
       fmt::format("[{:.<{}}] {}, {}\n", bar, kBarWidth, format_counts(status), format_elapsed_time(status));
   for (const std::string& note : status.notes()) text += fmt::format("  {}\n", note);

@@ -14,6 +14,7 @@
 #include "client/reproduction.h"
 #include "client/result_claim.h"
 #include "client/scheduler_client.h"
+#include "job/absent_entry.h"
 #include "job/local_files.h"
 #include "protocol/task_spec.h"
 #include "runtime/reaper/protocol.h"
@@ -151,7 +152,7 @@ class Reproducer {
     return plan_reproduction(job_, task_, job_arguments_.results_directory, get_download_directory());
   }
 
-  // Only after a job that has run every task that it could does an absent optional input mean a failed task.
+  // Only after a job that has run every task that it could does a missing optional input mean a failed task.
   absl::Status check_job_not_stopped() const {
     if (job_arguments_.local_worker_count > 0) return absl::OkStatus();
     HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(get_download_directory()));
@@ -187,17 +188,23 @@ class Reproducer {
     const auto get_download_path = [&](ObjectIndex input) {
       return get_download_directory() / graph.get_object_name(input);
     };
-    const auto is_absent = [&](ObjectIndex input) {
-      return !local_paths.contains(input) && !has_entry(get_download_path(input));
+    HANDOFF_ASSIGN_OR_RETURN(const std::set<ObjectIndex> absent_inputs,
+                             list_absent_inputs(reproduction_, get_download_directory()));
+    const auto is_absent = [&](ObjectIndex input) { return absent_inputs.contains(input); };
+    const auto is_left_out = [&](ObjectIndex input) {
+      return is_absent(input) || (!local_paths.contains(input) && !has_entry(get_download_path(input)));
     };
     for (const ObjectIndex input : graph.get_inputs(task_)) {
-      if (!is_absent(input)) continue;
+      if (is_absent(input) || !is_left_out(input)) continue;
       const std::string message = fmt::format("input {} could not be recomputed", graph.get_object_name(input));
       if (!graph.is_optional_input(task_, input)) return absl::FailedPreconditionError(message);
       print_notice(fmt::format("the optional {} and is left out", message));
     }
+    if (const std::span<const ObjectIndex> entry = graph.find_absent_entry(task_, is_absent); !entry.empty())
+      return absl::FailedPreconditionError(
+          fmt::format("task {} is skipped, because {}", arguments_.task, describe_absent_entry(graph, entry)));
     google::protobuf::RepeatedField<uint32_t> inputs;
-    graph.build_task_spec(task_, &spec_, &inputs, is_absent);
+    graph.build_task_spec(task_, &spec_, &inputs, is_left_out);
     if (report_.has_spec()) spec_.set_memory_bytes(report_.spec().memory_bytes());
     HANDOFF_RETURN_IF_ERROR(make_directories(arguments_.directory / "work/in"));
     // The downloads move last, so that an interrupted copy does not cost their recomputation.

@@ -51,7 +51,7 @@ absl::Status unpack_result(const StagedResult& result) {
 
 struct Download {
   pb::ObjectLocation location;
-  std::filesystem::path staged_path;
+  std::filesystem::path staged_path;  // Empty for an absent result.
 };
 
 // A pipeline of three stages. The calling thread lists results, a pool downloads them to the staging directory, and
@@ -84,7 +84,13 @@ class Collector {
           active_objects_[location.id().object()] = change_count;
         }
       }
-      downloads_.push_items({reply.locations().begin(), reply.locations().end()});
+      std::vector<pb::ObjectLocation> present_results;
+      std::vector<Download> absent_results;
+      for (const pb::ObjectLocation& location : reply.locations()) {
+        location.content().is_absent() ? absent_results.push_back({location}) : present_results.push_back(location);
+      }
+      downloads_.push_items(std::move(present_results));
+      installs_.push_items(std::move(absent_results));
     }
   }
 
@@ -194,7 +200,8 @@ class Collector {
     std::vector<StagedResult> results;
     std::vector<size_t> directory_indexes;
     for (const auto& [location, staged_path] : downloads) {
-      set_modification_time(staged_path.c_str(), location.content().modified_at_ns());
+      if (!location.content().is_absent())
+        set_modification_time(staged_path.c_str(), location.content().modified_at_ns());
       if (location.content().is_directory()) directory_indexes.push_back(results.size());
       results.push_back({staged_path,
                          location.path(),

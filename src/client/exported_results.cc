@@ -58,7 +58,8 @@ absl::StatusOr<const pb::JobStatus*> find_live_job(std::span<const pb::JobStatus
 absl::Status record_exported_job(UrlStore& store, const pb::JobStatus& status) {
   const ExportingJob job = store.get_last_job();
   // A later job has recorded these results. One that has run nothing has just compared them.
-  if (job.token != shorten_token(status.token()) || (status.attempt_count() == 0 && status.adopted_task_count() == 0))
+  if (job.token != shorten_token(status.token()) ||
+      status.attempt_count() + status.adopted_task_count() + status.task_counts().skipped() == 0)
     return absl::OkStatus();
   Manifest manifest;
   // Any other client that has created an epoch records the receipts itself.

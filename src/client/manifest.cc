@@ -48,8 +48,10 @@ void parse_kept_ranges(absl::string_view text, std::map<uint64_t, uint64_t>* ran
 
 bool parse_result(const Fields& fields, const Manifest& manifest, ResultRecord* record, std::string* path) {
   record->content.is_directory = fields[0] == "directory";
-  return (fields[0] == "file" || record->content.is_directory) && parse_job_key(fields, manifest, &record->job) &&
-         absl::SimpleAtoi(fields[3], &record->attempt) && absl::SimpleHexAtoi(fields[4], &record->fingerprint) &&
+  record->content.is_absent = fields[0] == "absent";
+  return (fields[0] == "file" || record->content.is_directory || record->content.is_absent) &&
+         parse_job_key(fields, manifest, &record->job) && absl::SimpleAtoi(fields[3], &record->attempt) &&
+         absl::SimpleHexAtoi(fields[4], &record->fingerprint) &&
          absl::SimpleAtoi(fields[5], &record->content.size_bytes) && fields[6].size() == 32 &&
          absl::SimpleHexAtoi(fields[6].substr(0, 16), &record->content.checksum.high) &&
          absl::SimpleHexAtoi(fields[6].substr(16), &record->content.checksum.low) && absl::CUnescape(fields[7], path) &&
@@ -295,10 +297,12 @@ void parse_manifest_lines(std::string_view lines, Manifest* manifest) {
 
 std::string format_result_line(std::string_view path, const ResultRecord& record) {
   return fmt::format("{}\t{:016x}\t{}\t{}\t{:016x}\t{}\t{}\t{}\t{}\t{}\n",
-                     record.content.is_directory ? "directory" : "file", record.job.cluster_id, record.job.job,
-                     record.attempt, record.fingerprint, record.content.size_bytes,
-                     format_checksum(record.content.checksum), absl::Utf8SafeCEscape({path.data(), path.size()}),
-                     record.revision, kEndField);
+                     record.content.is_absent      ? "absent"
+                     : record.content.is_directory ? "directory"
+                                                   : "file",
+                     record.job.cluster_id, record.job.job, record.attempt, record.fingerprint,
+                     record.content.size_bytes, format_checksum(record.content.checksum),
+                     absl::Utf8SafeCEscape({path.data(), path.size()}), record.revision, kEndField);
 }
 
 std::string format_versions_line(std::vector<uint64_t> hashes, bool are_refuted) {

@@ -67,6 +67,13 @@ absl::Status ReplacedFiles::move_aside(const std::string& path) {
   return absl::OkStatus();
 }
 
+absl::Status ReplacedFiles::remove_entry(const std::string& path) {
+  const fs::path target = directory_ / path;
+  if (!has_entry(target)) return absl::OkStatus();
+  changed_directories_.insert(target.parent_path());
+  return remove_recursively(target);
+}
+
 absl::Status ReplacedFiles::sync_renames() {
   const std::set<fs::path> directories = std::exchange(changed_directories_, {});
   return sync_paths({directories.begin(), directories.end()});

@@ -28,7 +28,9 @@ class ReplacedFiles {
   // Renames what is at `path` to .handoff/replaced/TOKEN/PATH, unless it may be discarded. If that path is taken, TOKEN
   // gets the suffix .1, .2 and so on.
   absl::Status move_aside(const std::string& path);
-  // Makes the renames since the last call durable.
+  // Removes what is at `path` without a backup.
+  absl::Status remove_entry(const std::string& path);
+  // Makes the renames and removals since the last call durable.
   absl::Status sync_renames();
 
  private:

@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "client/external_fingerprints.h"
 #include "client/resume_plan.h"
+#include "job/digest_keys.h"
 #include "job/failure_keys.h"
 #include "job/resumed_graph.h"
 #include "protocol/result_hash.h"
@@ -92,7 +93,7 @@ absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
   HANDOFF_ASSIGN_OR_RETURN(Contents contents, find_current_results(graph, is_target, results_directory, manifest));
   const auto may_vary = [&](TaskIndex other) {
     const std::optional<uint64_t> digest = find_required_digest(graph, manifest, other);
-    const auto recomputed = downloads.digests.find(graph.get_fingerprint(other));
+    const auto recomputed = downloads.digests.find(find_digest_key(graph, other).value_or(0));
     return digest && (*digest == 0 || (recomputed != downloads.digests.end() && recomputed->second.digest != *digest));
   };
   remove_varying_results(graph, is_target, may_vary, &contents);
@@ -113,8 +114,12 @@ absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
   HANDOFF_ASSIGN_OR_RETURN(reproduction.job.graph, remove_failure_keys(*resumed));
   add_kept_result_paths(*reproduction.job.graph, results_directory, &reproduction.job.upload_paths);
   for (const ObjectIndex input : graph.get_inputs(task)) {
-    if (!is_result[input])
+    if (is_result[input]) continue;
+    if (contents.contains(input) && contents.at(input).is_absent) {
+      reproduction.absent_inputs.insert(input);
+    } else {
       reproduction.job.upload_paths.try_emplace(input, results_directory / graph.get_object_name(input));
+    }
   }
   return reproduction;
 }
@@ -128,11 +133,31 @@ absl::Status prepare_download_directory(const Reproduction& reproduction, const 
   HANDOFF_ASSIGN_OR_RETURN(
       const Contents contents,
       find_current_results(graph, std::vector<bool>(graph.get_task_count(), true), directory, manifest));
+  std::string lines;
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
-    if (graph.is_result(object) && (!has_same_supply || !contents.contains(object)))
-      HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / graph.get_object_name(object)));
+    if (!graph.is_result(object) || (has_same_supply && contents.contains(object))) continue;
+    const std::string path = graph.get_object_name(object);
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / path));
+    // An absent result has no file to remove, so it gets the record of a file, which is then missing.
+    if (const auto record = manifest.results.find(path);
+        record != manifest.results.end() && record->second.content.is_absent)
+      lines += format_result_line(path, {.job = record->second.job});
   }
+  if (!lines.empty()) HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory, lines));
   return write_file(directory / kSuppliedHashName, supplied_hash);
+}
+
+absl::StatusOr<std::set<ObjectIndex>> list_absent_inputs(const Reproduction& reproduction,
+                                                         const std::filesystem::path& download_directory) {
+  const JobGraph& graph = *reproduction.job.graph;
+  std::set<ObjectIndex> inputs = reproduction.absent_inputs;
+  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(download_directory));
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    const auto record =
+        graph.is_result(object) ? manifest.results.find(graph.get_object_name(object)) : manifest.results.end();
+    if (record != manifest.results.end() && record->second.content.is_absent) inputs.insert(object);
+  }
+  return inputs;
 }
 
 }  // namespace handoff

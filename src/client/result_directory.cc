@@ -185,6 +185,7 @@ void ResultDirectory::find_discardable_files(std::span<const StagedResult> resul
                                              ReplacedFiles* replaced_files) const {
   run_in_parallel(results.size(), kHashThreadCount, [&](size_t index) {
     const StagedResult& result = results[index];
+    if (result.record.content.is_absent) return;
     std::vector<ObjectContent> contents = {result.record.content};
     const auto record = manifest_->results.find(result.path);
     if (record != manifest_->results.end() && record->second.job.matches(job_))
@@ -197,7 +198,8 @@ absl::Status ResultDirectory::replace_targets(std::span<const StagedResult> resu
                                               const std::set<fs::path>& target_directories,
                                               ReplacedFiles* replaced_files) {
   const auto move_aside = [&](const StagedResult& result) {
-    return discards_replaced_ ? absl::OkStatus() : replaced_files->move_aside(result.path);
+    if (!discards_replaced_) return replaced_files->move_aside(result.path);
+    return result.record.content.is_absent ? replaced_files->remove_entry(result.path) : absl::OkStatus();
   };
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
   if (!claim_.is_held()) return describe_lost_claim(directory_, job_.job);
@@ -209,6 +211,7 @@ absl::Status ResultDirectory::replace_targets(std::span<const StagedResult> resu
   for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
   std::vector<uint64_t> versions;
   for (const StagedResult& result : results) {
+    if (result.record.content.is_absent) continue;
     const std::optional<FileVersion> staged = read_file_version(result.staged_path);
     // Another program may have written to the path during the syncs.
     HANDOFF_RETURN_IF_ERROR(move_aside(result));
@@ -226,6 +229,7 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
   std::vector<fs::path> staged_paths;
   std::set<fs::path> target_directories = {directory_};
   for (const StagedResult& result : results) {
+    if (result.record.content.is_absent) continue;
     staged_paths.push_back(result.staged_path);
     for (fs::path path = fs::path(result.path).parent_path(); path.has_relative_path(); path = path.parent_path()) {
       target_directories.insert(directory_ / path);

@@ -22,7 +22,7 @@ namespace handoff {
 
 // A complete, verified download. It is a directory if record.content.is_directory.
 struct StagedResult {
-  std::filesystem::path staged_path;  // In the staging directory.
+  std::filesystem::path staged_path;  // In the staging directory. Empty if record.content.is_absent.
   std::string path;                   // TASK/OUTPUT.
   ResultRecord record;                // Without its revision.
   uint64_t digest_change_count = 0;   // From DigestTracker::add_digests, when the scheduler listed the result.

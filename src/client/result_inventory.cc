@@ -7,15 +7,20 @@ absl::StatusOr<ResultInventory> ResultInventory::load(ResultStore& store, const 
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::optional<ResultStamp>> versions, store.read_versions(paths));
   ResultInventory inventory(store, manifest);
   for (size_t index = 0; index < paths.size(); ++index) {
-    if (const std::optional<ResultStamp>& version = versions[index])
+    if (const std::optional<ResultStamp>& version = versions[index]) {
       inventory.versions_.emplace(std::move(paths[index]), *version);
+    } else if (const auto record = manifest.results.find(paths[index]);
+               record != manifest.results.end() && record->second.content.is_absent) {
+      inventory.absent_paths_.insert(std::move(paths[index]));
+    }
   }
   return inventory;
 }
 
 const ResultStamp* ResultInventory::find_version(const std::string& path) const {
+  static constexpr ResultStamp kAbsentStamp;
   const auto entry = versions_.find(path);
-  return entry == versions_.end() ? nullptr : &entry->second;
+  return entry != versions_.end() ? &entry->second : is_absent(path) ? &kAbsentStamp : nullptr;
 }
 
 std::vector<bool> ResultInventory::verify_results(const std::vector<std::string>& paths, bool reads_all) {
@@ -26,6 +31,10 @@ std::vector<bool> ResultInventory::verify_results(const std::vector<std::string>
   std::vector<size_t> read_indexes;
   std::vector<std::string> read_paths;
   for (size_t index = 0; index < paths.size(); ++index) {
+    if (manifest_.results.at(paths[index]).content.is_absent) {
+      is_intact[index] = is_absent(paths[index]);
+      continue;
+    }
     if (!reads_all && manifest_.versions.contains(hash_present_version(paths[index]))) continue;
     read_indexes.push_back(index);
     read_paths.push_back(paths[index]);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <string>
 #include <vector>
@@ -18,11 +19,14 @@ class ResultInventory {
                                               std::vector<std::string> paths);
 
   ResultStore& get_store() const { return store_; }
-  // Returns null if `path` is missing or was not loaded.
+  // Returns null if `path` is missing or was not loaded. An absent result is not missing, and has an empty stamp.
   const ResultStamp* find_version(const std::string& path) const;
+  // Whether the manifest records `path` as absent, and nothing is there.
+  bool is_absent(const std::string& path) const { return absent_paths_.contains(path); }
 
-  // Returns whether each of `paths`, which must exist and have a record, has the recorded bytes. Reads a result only
-  // if `reads_all`, or if the manifest does not know its version. An error of the store makes all of them false.
+  // Returns whether each of `paths`, which must not be missing and must have a record, has the recorded bytes. Reads a
+  // result only if `reads_all`, or if the manifest does not know its version. An error of the store makes all of them
+  // false.
   std::vector<bool> verify_results(const std::vector<std::string>& paths, bool reads_all);
   // The first error of verify_results.
   const absl::Status& get_status() const { return status_; }
@@ -35,6 +39,7 @@ class ResultInventory {
   ResultStore& store_;
   const Manifest& manifest_;
   absl::flat_hash_map<std::string, ResultStamp> versions_;
+  absl::flat_hash_set<std::string> absent_paths_;
   std::vector<uint64_t> confirmed_hashes_;  // These two are from hash_version.
   std::vector<uint64_t> refuted_hashes_;
   absl::Status status_;

@@ -28,7 +28,7 @@ std::vector<int64_t> compute_time_limits(const JobGraph& graph, const ResumePlan
       oldest_ns = limit_ns - graph.get_output_count(task) * kOutputTimeStepNs;
     }
     for (const ObjectIndex object : graph.get_outputs(task)) {
-      if (plan.is_kept(object))
+      if (plan.is_kept(object) && !kept_contents.at(object).is_absent)
         oldest_ns = std::min(oldest_ns, kept_contents.at(object).modified_at_ns - kOutputTimeStepNs);
     }
     for (const ObjectIndex input : graph.get_inputs(task)) {
@@ -93,7 +93,8 @@ ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, con
     kept_outputs.clear();
     for (const ObjectIndex object : graph.get_outputs(task)) {
       object_times_ns[object] = min_limits_ns[task];
-      if (plan.is_kept(object)) kept_outputs.emplace_back(kept_contents->at(object).modified_at_ns, object);
+      if (plan.is_kept(object) && !kept_contents->at(object).is_absent)
+        kept_outputs.emplace_back(kept_contents->at(object).modified_at_ns, object);
     }
     std::ranges::sort(kept_outputs);
     for (auto [time_ns, object] : kept_outputs) {

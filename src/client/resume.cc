@@ -14,6 +14,7 @@
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "client/unselected_results.h"
+#include "job/digest_keys.h"
 #include "job/names.h"
 #include "job/outside_state.h"
 #include "job/resumed_graph.h"
@@ -53,6 +54,8 @@ std::vector<uint32_t> list_kept_ancestors(const JobGraph& graph, const ResumePla
     if (is_unrelated[task]) continue;
     const uint64_t fingerprint = graph.get_fingerprint(task);
     fingerprints.push_back(static_cast<uint32_t>(fingerprint));
+    if (graph.has_optional_outputs(task))
+      fingerprints.push_back(static_cast<uint32_t>(make_presence_fingerprint(fingerprint)));
     if (graph.has_consumed_log(task)) fingerprints.push_back(static_cast<uint32_t>(make_log_fingerprint(fingerprint)));
   }
   return fingerprints;
@@ -119,7 +122,9 @@ absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Mani
   std::vector<std::string> other_paths = list_other_paths(paths, *manifest);
   paths.insert(paths.end(), other_paths.begin(), other_paths.end());
   HANDOFF_ASSIGN_OR_RETURN(ResultInventory inventory, ResultInventory::load(store, *manifest, std::move(paths)));
-  std::erase_if(other_paths, [&](const std::string& path) { return inventory.find_version(path) == nullptr; });
+  std::erase_if(other_paths, [&](const std::string& path) {
+    return inventory.find_version(path) == nullptr || inventory.is_absent(path);
+  });
   const ResumePlan plan(graph, *manifest, inventory, options, job.is_selected);
   HANDOFF_RETURN_IF_ERROR(inventory.get_status());
   ResumedJob resumed{.job = job,
@@ -183,8 +188,9 @@ absl::StatusOr<std::set<std::string>> list_arrays_with_changed_ancestors(const J
   std::vector<uint64_t> revisions(graph.get_task_count());
   for (const TaskIndex task : graph.get_topological_order()) {
     const TaskSettings& settings = graph.get_settings(task);
-    const auto digest = manifest.digests.find(graph.get_fingerprint(task));
-    if (digest != manifest.digests.end() && !settings.is_upload && settings.rerun != RerunMode::kEquivalent)
+    const std::optional<uint64_t> key = find_digest_key(graph, task);
+    if (const auto digest = key ? manifest.digests.find(*key) : manifest.digests.end();
+        digest != manifest.digests.end())
       revisions[task] = digest->second.revision;
     for (const ObjectIndex input : graph.get_inputs(task)) {
       const TaskIndex producer = graph.get_producer(input);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "client/definition_log.h"
+#include "job/digest_keys.h"
 #include "job/resumed_graph.h"
 #include "protocol/result_hash.h"
 
@@ -26,9 +27,9 @@ uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, Objec
 }
 
 std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manifest& manifest, TaskIndex task) {
-  const TaskSettings& settings = graph.get_settings(task);
-  if (settings.is_upload || settings.rerun == RerunMode::kEquivalent) return std::nullopt;
-  const auto entry = manifest.digests.find(graph.get_fingerprint(task));
+  const std::optional<uint64_t> key = find_digest_key(graph, task);
+  if (!key) return std::nullopt;
+  const auto entry = manifest.digests.find(*key);
   if (entry == manifest.digests.end()) return 0;
   return entry->second.is_nondeterministic || entry->second.is_only_checked ? 0 : entry->second.digest;
 }
@@ -197,6 +198,12 @@ void ResumePlan::verify_results(ResultInventory& inventory, bool reads_all) {
   }
 }
 
+uint64_t ResumePlan::count_current_results() const {
+  return std::ranges::count_if(results_, [](const Result& result) {
+    return result.state == State::kCurrent && !result.record->content.is_absent;
+  });
+}
+
 ObjectContent ResumePlan::get_content(ObjectIndex object) const {
   ObjectContent content = results_[object].record->content;
   content.modified_at_ns = results_[object].modified_at_ns;
@@ -204,9 +211,9 @@ ObjectContent ResumePlan::get_content(ObjectIndex object) const {
 }
 
 std::optional<DigestRecord> ResumePlan::find_digest(TaskIndex task) const {
-  const TaskSettings& settings = graph_.get_settings(task);
-  if (settings.is_upload || settings.rerun == RerunMode::kEquivalent) return std::nullopt;
-  const auto entry = manifest_.digests.find(graph_.get_fingerprint(task));
+  const std::optional<uint64_t> key = find_digest_key(graph_, task);
+  if (!key) return std::nullopt;
+  const auto entry = manifest_.digests.find(*key);
   return entry == manifest_.digests.end() ? DigestRecord{} : entry->second;
 }
 
@@ -354,6 +361,8 @@ std::string ResumePlan::explain_task(TaskIndex task) const {
       return fmt::format("result {} is outdated: {}", name,
                          describe_outside_change(results_[object].state, task, results_[object].record->job.token));
     case State::kModified:
+      if (results_[object].record->content.is_absent)
+        return fmt::format("result {} was absent, and its path has been filled since", name);
       return fmt::format("result {} was modified after its delivery", name);
     case State::kChangedAncestor:
       return fmt::format("result {} {}", name, kChangedAncestor);

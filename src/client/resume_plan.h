@@ -53,8 +53,8 @@ class ResumePlan {
   bool is_kept(ObjectIndex object) const {
     return is_task_kept_[graph_.get_producer(object)] && results_[object].state == State::kCurrent;
   }
-  // Includes those that are not kept, because their producer runs for another output.
-  uint64_t count_current_results() const { return std::ranges::count(results_, State::kCurrent, &Result::state); }
+  // Includes those that are not kept, because their producer runs for another output. Omits the absent ones.
+  uint64_t count_current_results() const;
   // Whether the result `object` is requested, or read by a task that runs.
   bool is_required(ObjectIndex object) const {
     return is_selected_[graph_.get_producer(object)] || find_remaining_consumer(object);

@@ -70,7 +70,8 @@ absl::Status check_concurrent_job(const CompiledJob& job, const Manifest& manife
   const auto will_run = [&](TaskIndex task) { return !job.graph->get_settings(task).is_upload; };
   std::vector<bool> leads_to_pending_result(graph.get_task_count());
   for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
-    const bool is_equivalent = graph.get_settings(task).rerun == RerunMode::kEquivalent;
+    const bool is_equivalent =
+        graph.get_settings(task).rerun == RerunMode::kEquivalent && !graph.has_optional_outputs(task);
     for (const ObjectIndex output : graph.get_outputs(task)) {
       const auto consumers = graph.get_consumers(output);
       const bool is_pending = graph.is_result(output) && pending_paths.contains(graph.get_object_name(output));

@@ -49,10 +49,10 @@ void add_job(const pb::JobStatus& job, MetricFamilies& families) {
   // Prometheus reserves the label `job` for the scrape target.
   const std::string labels = fmt::format("job_id=\"{}\",{}", job.id(), format_label("job_name", job.name()));
   const pb::TaskCounts& counts = job.task_counts();
-  for (const auto& [state, count] :
-       {std::pair("waiting", counts.waiting()), std::pair("ready", counts.ready()),
-        std::pair("running", counts.running()), std::pair("finished", counts.finished()),
-        std::pair("failed", counts.failed()), std::pair("cancelled", counts.cancelled())}) {
+  for (const auto& [state, count] : {std::pair("waiting", counts.waiting()), std::pair("ready", counts.ready()),
+                                     std::pair("running", counts.running()), std::pair("finished", counts.finished()),
+                                     std::pair("skipped", counts.skipped()), std::pair("failed", counts.failed()),
+                                     std::pair("cancelled", counts.cancelled())}) {
     families.add_value("job_tasks", "Tasks by state.", labels + "," + format_label("state", state), count);
   }
   families.add_value("job_reruns_total", "Reruns of finished tasks.", labels, job.rerun_count());

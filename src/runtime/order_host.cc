@@ -79,9 +79,12 @@ void OrderHost::apply_effect(const ExportResults& effect) {
     const pb::ExportResults& request = *effect.request;
     std::vector<FileDescriptor> files;
     std::vector<int> descriptors;
-    for (int index = 0; index < request.results_size(); ++index) {
-      const std::string url = join_url(request.results_url(), request.results(index).path());
-      HANDOFF_ASSIGN_OR_RETURN(files.emplace_back(), open_source(effect.replicas[index], url));
+    auto replica = effect.replicas.begin();
+    for (const pb::ExportResults::Result& result : request.results()) {
+      files.emplace_back();
+      if (!result.content().is_absent()) {
+        HANDOFF_ASSIGN_OR_RETURN(files.back(), open_source(*replica++, join_url(request.results_url(), result.path())));
+      }
       descriptors.push_back(files.back().get());
     }
     return exporter_.export_results(request, descriptors, effect.lease_us);

@@ -16,9 +16,10 @@ class Exporter {
   explicit Exporter(std::shared_ptr<Storage> storage) : storage_(std::move(storage)) {}
 
   // Writes the results of `order`, and then its receipt. `descriptors` has the open replica of each result, which for a
-  // directory is its archive. Returns kAborted if a higher intent or epoch exists, kPermissionDenied if the manifest of
-  // its own epoch does not, kInvalidArgument if a path is no valid key, and kDataLoss if a replica does not have its
-  // checksum. Waits for `lease_us` after it has aborted the S3 uploads of a lower intent.
+  // directory is its archive. An absent result has none, and only clears its path. Returns kAborted if a higher intent
+  // or epoch exists, kPermissionDenied if the manifest of its own epoch does not, kInvalidArgument if a path is no
+  // valid key, and kDataLoss if a replica does not have its checksum. Waits for `lease_us` after it has aborted the S3
+  // uploads of a lower intent.
   //
   // Whatever occupies a result's path is kept below .handoff/replaced/, unless it has the same bytes, this epoch has
   // exported it, or the order discards it. An order must be executed at most once; a retry needs a higher sequence.

@@ -75,6 +75,7 @@ class FileExport final : public StagedExport {
 
   absl::Status write_contents() override {
     for (int index = 0; index < context_.order.results_size(); ++index) {
+      if (is_absent(index)) continue;
       const absl::Status status = get_result(index).is_directory ? write_directory(index) : write_file(index);
       HANDOFF_RETURN_IF_ERROR(convert_error(status, get_url(index)));
     }
@@ -85,7 +86,8 @@ class FileExport final : public StagedExport {
     std::vector<std::string> versions;
     for (int index = 0; index < context_.order.results_size(); ++index) {
       HANDOFF_RETURN_IF_ERROR(convert_error(publish_result(index), get_url(index)));
-      HANDOFF_ASSIGN_OR_RETURN(const std::optional<ResultVersion> version, read_version(index));
+      HANDOFF_ASSIGN_OR_RETURN(const std::optional<ResultVersion> version,
+                               is_absent(index) ? ResultVersion() : read_version(index));
       if (!version) return make_storage_error(absl::StatusCode::kAborted, get_url(index), "it was moved meanwhile");
       versions.push_back(version->version);
     }
@@ -99,6 +101,7 @@ class FileExport final : public StagedExport {
   ResultPath get_result(size_t index) const {
     return {context_.order.results(index).path(), context_.order.results(index).content().is_directory()};
   }
+  bool is_absent(size_t index) const { return context_.order.results(index).content().is_absent(); }
   std::string get_url(size_t index) const { return context_.results_url + context_.order.results(index).path(); }
   fs::path get_entry_path(size_t index, std::string_view extension) const {
     return staging_path_ / fmt::format("{}.{}", index, extension);
@@ -142,6 +145,7 @@ class FileExport final : public StagedExport {
   // What cannot be read is kept.
   bool may_discard_occupant(size_t index, const struct stat& occupant) const {
     if (context_.order.discards_replaced()) return true;
+    if (is_absent(index)) return false;
     const std::optional<ResultVersion> version = read_version(index).value_or(std::nullopt);
     if (!version || S_ISLNK(occupant.st_mode)) return false;
     if (context_.own_versions.contains({get_result(index).path, version->version})) return true;
@@ -155,18 +159,20 @@ class FileExport final : public StagedExport {
 
   absl::Status publish_result(size_t index) const {
     const fs::path target = get_path(get_url(index));
-    HANDOFF_RETURN_IF_ERROR(make_synced_directories(target.parent_path()));
+    if (!is_absent(index)) HANDOFF_RETURN_IF_ERROR(make_synced_directories(target.parent_path()));
     if (struct stat occupant; ::lstat(target.c_str(), &occupant) == 0) {
       const bool is_discarded = may_discard_occupant(index, occupant);
       HANDOFF_RETURN_IF_ERROR(CancellationScope::check_token());
-      if (!is_discarded || S_ISDIR(occupant.st_mode) || get_result(index).is_directory) {
+      if (!is_discarded || S_ISDIR(occupant.st_mode) || get_result(index).is_directory || is_absent(index)) {
         HANDOFF_RETURN_IF_ERROR(rename_entry(target, get_entry_path(index, is_discarded ? "trash" : "old")));
         HANDOFF_RETURN_IF_ERROR(sync_directory(staging_path_));
       }
     } else if (errno != ENOENT) {
       return make_errno_status(errno, "stat");
+    } else if (is_absent(index)) {
+      return absl::OkStatus();
     }
-    HANDOFF_RETURN_IF_ERROR(rename_entry(get_entry_path(index, "new"), target));
+    if (!is_absent(index)) HANDOFF_RETURN_IF_ERROR(rename_entry(get_entry_path(index, "new"), target));
     return sync_directory(target.parent_path());
   }
 

@@ -68,7 +68,7 @@ class S3Export final : public StagedExport {
     }));
     std::vector<std::string> versions;
     for (const pb::ExportResults::Result& result : context_.order.results())
-      versions.push_back(compute_version(entries, result.path()));
+      versions.push_back(result.content().is_absent() ? "" : compute_version(entries, result.path()));
     return versions;
   }
 
@@ -120,6 +120,7 @@ class S3Export final : public StagedExport {
   absl::Status add_objects(size_t result_index) {
     const pb::ExportResults::Result& result = context_.order.results(result_index);
     const int descriptor = context_.descriptors[result_index];
+    if (result.content().is_absent()) return absl::OkStatus();
     if (!result.content().is_directory()) {
       objects_.push_back({result.path(), descriptor, {.digest = context_.get_digest(result_index)}});
       return absl::OkStatus();

@@ -285,7 +285,7 @@ void AttemptTable::handle_event(const OutputsStored& event) {
   Attempt& attempt = attempts_.at(event.sandbox);
   attempt.report.set_is_syncing(event.is_syncing);
   for (uint32_t index = 0; index < event.outputs.size(); ++index) {
-    if (attempt.puts.contains(index)) continue;
+    if (attempt.puts.contains(index) || event.outputs[index].is_absent) continue;
     store_output(attempt, index, event.outputs[index]);
     attempt.sandbox_bytes = subtract_saturating(attempt.sandbox_bytes, event.outputs[index].size_bytes);
   }

@@ -185,7 +185,7 @@ struct DeleteStored {
 struct ExportResults {
   OrderKey order = 0;
   std::shared_ptr<const pb::ExportResults> request;
-  std::vector<ObjectId> replicas;  // The local replica for each of request->results().
+  std::vector<ObjectId> replicas;  // The local replica for each of request->results() that is not absent.
   TimeUs lease_us = 0;             // The export waits this long after it has fenced another one.
 };
 

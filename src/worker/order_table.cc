@@ -50,6 +50,7 @@ void OrderTable::add_order(const pb::DeleteStored& request) {
 void OrderTable::add_order(pb::ExportResults request, TimeUs lease_us) {
   std::vector<ObjectId> ids;
   for (const pb::ExportResults::Result& result : request.results()) {
+    if (result.content().is_absent()) continue;
     const std::optional<ObjectId> id =
         find_source(request.order_id(), result.id(), result.content(), request.results_url() + "/" + result.path());
     if (!id) return;

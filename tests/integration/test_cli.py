@@ -100,7 +100,15 @@ def test_json_has_numbers_and_zero_values(cluster):
     expected = {"state": "finished", "attempt_count": 1, "rerun_count": 0, "errors": []}
     expected |= {"bytes_written": 0, "bytes_transferred": 0, "peak_bytes_stored": 0}
     assert {key: status[key] for key in expected} == expected
-    assert status["task_counts"] == {"waiting": 0, "ready": 0, "running": 0, "finished": 1, "failed": 0, "cancelled": 0}
+    assert status["task_counts"] == {
+        "waiting": 0,
+        "ready": 0,
+        "running": 0,
+        "finished": 1,
+        "failed": 0,
+        "cancelled": 0,
+        "skipped": 0,
+    }
     workers = {row["name"]: (row["state"], row["bytes_sent"]) for row in cluster.get_json("workers")}
     assert workers == {"worker-0": ("active", 0), "worker-1": ("active", 0)}
 

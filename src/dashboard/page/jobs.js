@@ -8,12 +8,18 @@ const ESCAPE_SEQUENCE = /\x1b(?:\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(?:\x07|\x1b
 const decodeLog = (base64) => decodeBytes(base64).replace(ESCAPE_SEQUENCE, "").replace(/\r\n?/g, "\n");
 const createCommand = (text) => createElement("code", "", text);
 
+// `omittedCount` is the part of `total` that is skipped or absent.
+function formatProgress(count, total, omittedCount, noun, omission) {
+  const text = `${formatCount(count)} / ${formatCount(total - omittedCount)}${noun}`;
+  return Number(omittedCount) ? `${text}, ${formatCount(omittedCount)} ${omission}` : text;
+}
+
 function createArrayRow(array) {
-  const isDone = Number(array.finished) + Number(array.failed) === Number(array.task_count);
+  const isDone = Number(array.finished) + Number(array.skipped) + Number(array.failed) === Number(array.task_count);
   return createRow(array.name, ARRAY_TITLES, [
     array.name,
-    createBar(["finished", "failed", "running"].map((state) => [state, array[state] / array.task_count])),
-    `${formatCount(array.finished)} / ${formatCount(array.task_count)}`,
+    createBar(["finished", "skipped", "failed", "running"].map((state) => [state, array[state] / array.task_count])),
+    formatProgress(array.finished, array.task_count, array.skipped, "", "skipped"),
     formatCount(array.running),
     createElement("span", Number(array.failed) ? "failed" : "", formatCount(array.failed)),
     Number(array.finished) ? formatDuration(array.mean_run_seconds) : "–",
@@ -57,7 +63,7 @@ function createJobCard(job) {
   const etaPrefix = status.is_eta_lower_bound ? "at least " : "";
   const eta = status.eta_seconds > 0 ? etaPrefix + formatDuration(status.eta_seconds) : "–";
   const facts = [
-    `${formatCount(status.task_counts.finished)} / ${formatCount(taskCount)} tasks`,
+    formatProgress(status.task_counts.finished, taskCount, status.task_counts.skipped, " tasks", "skipped"),
     formatDuration(status.elapsed_seconds),
     `${formatCount(status.rerun_count)} reruns`,
     `${formatSize(status.bytes_written)} written`,
@@ -65,7 +71,8 @@ function createJobCard(job) {
     ...(Number(status.bytes_imported) > 0 ? [`${formatSize(status.bytes_imported)} imported`] : []),
     ...(status.results_url ? [`${formatSize(status.bytes_exported)} exported`] : []),
     ...(status.store_url ? [`${formatSize(status.bytes_in_store)} in the store`] : []),
-    `${formatCount(status.delivered_result_count)} / ${formatCount(status.result_count)} results`,
+    formatProgress(
+      status.delivered_result_count - status.absent_result_count, status.result_count, status.absent_result_count, " results", "absent"),
   ];
   const otherErrors = status.errors.filter((error) => !failures.some((failure) => isErrorOf(error, failure)));
   const createGroup = (className, children) => setAttribute(createElement("div", className, ...children), "data-key", className);
