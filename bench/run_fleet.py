@@ -23,6 +23,7 @@ from fleet_processes import SIZE_SCALE, SPEEDUP, run_on_processes
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SIMULATOR_FIGURES = (
     "state makespan_s repeated_work_share moved_per_written cross_zone_gb spilled_gb peak_cluster_disk_gb"
+    " time_useful time_repeated time_overhead time_data_wait time_tail time_other_idle"
 )
 
 

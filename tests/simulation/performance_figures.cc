@@ -141,6 +141,19 @@ pb::JobStatus sum_statuses(const SimulationResult& result) {
   return sum;
 }
 
+// The shares add up to 1.
+void print_time_use(const TimeUse& use, double useful_seconds, double work_seconds) {
+  const double alive_seconds = use.get_alive_seconds();
+  const double idle_seconds = use.get_download_wait_seconds() + use.get_tail_seconds() + use.get_other_idle_seconds();
+  fmt::print(
+      "time_useful={:.3f} time_repeated={:.3f} time_overhead={:.3f} time_data_wait={:.3f} time_tail={:.3f} "
+      "time_other_idle={:.3f}\n",
+      useful_seconds / alive_seconds, std::max(0.0, work_seconds - useful_seconds) / alive_seconds,
+      std::max(0.0, alive_seconds - idle_seconds - std::max(work_seconds, useful_seconds)) / alive_seconds,
+      use.get_download_wait_seconds() / alive_seconds, use.get_tail_seconds() / alive_seconds,
+      use.get_other_idle_seconds() / alive_seconds);
+}
+
 }  // namespace
 
 void print_figures(const Scenario& scenario, const SimulationResult& result) {
@@ -187,6 +200,7 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
              result.scheduler_cpu.turn_seconds, result.scheduler_cpu.longest_turn_seconds * 1e3,
              result.scheduler_cpu.background_seconds, result.journal_bytes / 1e6, result.step_count);
   fmt::print("alive_bound_s={:.3f}\n", compute_alive_bound_seconds(scenario, result, workload.cpu_seconds));
+  print_time_use(result.time_use, workload.cpu_seconds, cluster.work_cpu_seconds);
   for (const std::string& error : status.errors()) fmt::print("error: {}\n", error);
 }
 

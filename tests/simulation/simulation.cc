@@ -105,6 +105,7 @@ class Simulation {
                           client.get_job_id(), describe_state(client.get_job_id()));
         run_until(world_.get_time() + std::max(kMillisecond, world_.get_time() / 2000));
         result_.peak_cluster_bytes = std::max(result_.peak_cluster_bytes, count_stored_bytes());
+        result_.time_use.add_sample(world_);
         print_status_if_due(client.get_job_id());
       }
       result_.job_statuses.push_back(*client.get_final_status());

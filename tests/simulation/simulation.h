@@ -9,6 +9,7 @@
 #include "scheduler/scheduler.h"
 #include "simulation/scenario.h"
 #include "simulation/scheduler_host.h"
+#include "simulation/time_use.h"
 #include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
@@ -32,6 +33,7 @@ struct SimulationResult {
   std::vector<pb::JobStatus> sampled_statuses;  // One per Scenario::status_interval_us.
   std::vector<WorkerResult> workers;
   TaskTimeline timeline;
+  TimeUse time_use;
   SchedulerCpuTime scheduler_cpu;
   SchedulerMetrics metrics;  // Of the last scheduler process.
 };

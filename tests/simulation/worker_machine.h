@@ -52,6 +52,7 @@ class WorkerMachine {
   double get_slowdown() const;
   // Call when a command starts or ends. A CPU is busy while a command has it or it does the work of a machine cost.
   void add_command_cpus(int64_t cpu_change);
+  int64_t get_busy_cpu_count() const { return busy_cpu_count_; }
 
   // Calls `on_end` once one of the worker's threads has had `cpu_us` of a core at full speed.
   void queue_background_work(double cpu_us, Action on_end);
