@@ -205,7 +205,7 @@ void Timeline::reset_progress(uint32_t worker, Progress& progress) const {
 }
 
 // Returns the time at which the worker's link has carried the inputs of `task`, after those of its earlier tasks.
-float Timeline::advance_downloads(uint32_t task, Progress& progress) const {
+inline float Timeline::advance_downloads(uint32_t task, Progress& progress) const {
   const PlacementProblem::Task& entry = problem_.tasks[task];
   const PlacementProblem::Worker& worker = problem_.workers[entry.worker];
   const WorkerLoad& load = workers_[entry.worker];
@@ -219,7 +219,7 @@ float Timeline::advance_downloads(uint32_t task, Progress& progress) const {
 
 // Returns the time from the finish of the last producer of `task` until its inputs have arrived. The others have been
 // sent meanwhile, in part.
-float Timeline::get_exposed_seconds(uint32_t task) const {
+inline float Timeline::get_exposed_seconds(uint32_t task) const {
   const TaskTimes& times = tasks_[task];
   const float link_rate = problem_.workers[problem_.tasks[task].worker].link_rate;
   return std::max(std::clamp(times.unproduced_bytes, 0.0F, times.max_input_bytes) / (link_rate * problem_.pair_share),
@@ -227,17 +227,18 @@ float Timeline::get_exposed_seconds(uint32_t task) const {
 }
 
 // Takes the slots that are free first, and returns the time at which the task's outputs are saved.
-float Timeline::run_task(uint32_t task, float ready_seconds, Progress& progress) const {
+inline float Timeline::run_task(uint32_t task, float ready_seconds, Progress& progress) const {
   const PlacementProblem::Task& entry = problem_.tasks[task];
   const float run_seconds = entry.run_seconds * problem_.workers[entry.worker].slowdown;
   std::vector<float>& slots = progress.slot_free_times;
-  const auto first = slots.end() - problem_.get_slot_count(task, entry.worker);
-  for (auto end = slots.end(); end != first; --end) std::ranges::pop_heap(slots.begin(), end, std::greater());
-  const float start = std::max(*first, ready_seconds);
-  for (auto slot = first; slot != slots.end(); ++slot) {
-    *slot = start + run_seconds;
-    std::ranges::push_heap(slots.begin(), slot + 1, std::greater());
-  }
+  const size_t taken_count = problem_.get_slot_count(task, entry.worker);
+  const float start = std::max(slots[taken_count - 1], ready_seconds);
+  const float end = start + run_seconds;
+  // Merges `taken_count` copies of `end` into the other slots, without a branch that depends on their times.
+  size_t slot = 0;
+  for (; slot + taken_count < slots.size(); ++slot)
+    slots[slot] = std::min(slots[slot + taken_count], std::max(slots[slot], end));
+  for (; slot < slots.size(); ++slot) slots[slot] = std::max(slots[slot], end);
   const float store_seconds = entry.output_bytes * problem_.store_seconds_per_byte;
   progress.store_seconds = std::max(progress.store_seconds, start) + store_seconds;
   return std::max(start + run_seconds + store_seconds, progress.store_seconds);

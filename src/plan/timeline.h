@@ -93,7 +93,7 @@ class Timeline {
   };
   // One worker during a simulation.
   struct Progress {
-    std::vector<float> slot_free_times;  // A heap.
+    std::vector<float> slot_free_times;  // Ascending.
     float download_seconds = 0;
     float store_seconds = 0;
   };
