@@ -19,10 +19,28 @@ constexpr double kMinGain = 0.04;
 // A smaller gain counts as none.
 constexpr double kNoiseGain = 0.005;
 constexpr double kMaxBackoffSeconds = 0.5;
+// The minimum pause between two plans for one worker, as a share of the sum of the problem's run times. With 2,000
+// tasks, it is 0.3 times their mean run time. The second share holds while a worker is starving.
+constexpr double kPauseShare = 1.5e-4;
+constexpr double kStarvingPauseShare = 1.5e-5;
+// The pause of a job that makes no progress, as a share of the time since it last did.
+constexpr double kStalledPauseShare = 0.25;
+constexpr double kMaxStalledPauseSeconds = 60;
 // In units of Placement::work_count.
 constexpr double kCreditPerWork = 60;
 constexpr double kCreditPerSecond = 1e5;
 constexpr double kMaxCredit = 5e6;
+
+std::tuple<uint64_t, uint32_t, double> get_progress(const PolicyState& state, const JobState& job) {
+  return {job.job.counts.attempt_count, state.usable_worker_count, state.usable_capacity_bytes};
+}
+
+// Tasks of a class without a sample count as taking no time, because their estimates are guesses.
+double sum_run_seconds(const JobState& job, std::span<const TaskIndex> tasks) {
+  double seconds = 0;
+  for (const TaskIndex task : tasks) seconds += job.model.has_sample(task) ? job.model.get_run_seconds(task) : 0;
+  return seconds;
+}
 
 }  // namespace
 
@@ -32,11 +50,23 @@ double Planner::count_earned_credit() const {
          kCreditPerSecond * to_seconds(state_.core.get_time() - state_.core.get_start_time()) + kMaxCredit;
 }
 
+// A plan of many tasks has new information only once some have ended. Earlier plans would move tasks back and forth.
+double Planner::get_min_pause_seconds(const JobState& job) const {
+  const auto entry = paces_.find(job.job.get_id());
+  if (entry == paces_.end()) return 0;
+  const Pace& pace = entry->second;
+  const double seconds = (state_.has_starving_worker() ? kStarvingPauseShare : kPauseShare) * pace.task_seconds;
+  if (job.job.assigned_cpus > 0 || job.has_new_work || pace.progress != get_progress(state_, job)) return seconds;
+  return std::max(
+      seconds, std::min(kStalledPauseShare * to_seconds(job.planned_at - pace.progressed_at), kMaxStalledPauseSeconds));
+}
+
 // Plans are periodic. While credit remains, new work or an idle worker beside queued tasks triggers one earlier. The
 // pause between those grows with each plan whose gain is below kMinGain.
 bool Planner::is_due(const JobState& job) const {
   if (job.partition_count > 0) return false;
   const TimeUs age_us = state_.core.get_time() - job.planned_at;
+  if (to_seconds(age_us) < get_min_pause_seconds(job)) return false;
   // Claims balance the load while they last, so plans that gain nothing back off exponentially until then.
   const double backoff_seconds = std::min({to_seconds(job.planned_at - std::max(job.improved_at, job.started_at)),
                                            job.unclaimed_seconds / 2, kMaxBackoffSeconds});
@@ -67,12 +97,16 @@ void Planner::start_plan() {
   job->planned_at = state_.core.get_time();
   if (std::exchange(job->has_new_work, false)) job->low_gain_plan_count = 0;
   job->has_empty_problem = true;
+  Pace& pace = paces_[last_job_];
+  if (std::exchange(pace.progress, get_progress(state_, *job)) != get_progress(state_, *job))
+    pace.progressed_at = job->planned_at;
   active_plan_ = std::make_unique<ActivePlan>(ActivePlan{.job = job, .started_at = job->planned_at});
   active_plan_->build_slice = start_problem_build(state_, *job, active_plan_->keys);
   spent_work_count_ += kCreditPerWork * static_cast<double>(state_.core.get_metrics().get_work_count() - first_count);
 }
 
 void Planner::cancel_plan(JobId id) {
+  paces_.erase(id);
   if (active_plan_ && id == last_job_) active_plan_->job = nullptr;
 }
 
@@ -131,9 +165,11 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
   if (placement.gain >= kNoiseGain) job.improved_at = job.planned_at;
   if (keys.tasks.empty()) return;
   // It takes several plans to cover a job whose problem leaves out workers.
-  job.plan_seconds =
-      std::min<double>(placement.end_seconds, kMaxAgeFactor * to_seconds(job.planned_at - job.started_at)) *
+  const double share =
       std::min(1.0, static_cast<double>(keys.workers.size()) / static_cast<double>(job.homes.size() + 1));
+  job.plan_seconds =
+      share * std::min<double>(placement.end_seconds, kMaxAgeFactor * to_seconds(job.planned_at - job.started_at));
+  paces_[job.job.get_id()].task_seconds = share * sum_run_seconds(job, keys.tasks);
 }
 
 }  // namespace handoff::policy
