@@ -28,7 +28,7 @@ still costs the output.
 | `8a13b32a` | `may_be_unrecoverable` | One fault destroys an input file that never had two copies | By rule, an upload does not wait for them. `check_protection` demands them only on large disks with a known peer |
 | `8a13b32a` | Two expected rerun counts | 2 instead of 1, and 7 instead of 2 in `AdoptedOutputStaysWhileARerunIsOpen` | No mirrored copy spares these reruns. Both counts are still exact |
 | `e7eb2c05` | The removal of a stored copy | Any `corrupt_transfer` fault excuses it for an object that can be recomputed or has a replica | Two corrupt downloads look like a corrupt copy |
-| `8a13b32a` | `NeverTaskWhoseOutputNoPeerCanCopyRunsAgain` | A `never` task whose worker has a closed data port for 300 s runs twice. It used to run once | Its output is not yet protected. Waiting would be safer |
+| `8a13b32a` | `NeverTaskWhoseOutputNoPeerCanCopyRunsAgain` | A `never` task whose worker has a closed data port for 300 s runs twice. It used to run once | It no longer does: [the task waits](never-task-repeats.md), and the test expects one attempt again |
 | `8a13b32a` | `check_space_shortage` lost its calls for `disks_full` and `mirroring` | A needless spill, in a scenario with a fault or with tight disks | `check_store_order` covers only stable fleets |
 | `8a13b32a` | `WorkerHost::receive_frame` | A worker with a time limit is told to keep its replicas at any time | `check_kept_replicas` still judges each case |
 | `8a13b32a` | `JobThatAwaitsAWorkerKeepsItsHolds...` | The transferred bytes are compared in whole megabytes | A further copy of the download still fails it |

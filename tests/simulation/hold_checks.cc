@@ -108,8 +108,9 @@ void PromiseChecker::check_held_task(JobHistory& job, TaskIndex task, const Task
   if (job.graph.get_settings(task).is_upload) {
     is_expected = row.state == TaskState::kDone;
   } else if (previous.state == TaskState::kSaving) {
-    const bool is_kept = job.get_rerun_mode(task) == RerunMode::kNever && row.state == TaskState::kDone;
-    is_expected = is_kept ? is_expected : row.state == TaskState::kPending && row.committed_attempt == 0;
+    const bool is_kept = job.get_rerun_mode(task) == RerunMode::kNever;
+    is_expected = is_kept ? is_expected && row.state == TaskState::kDone
+                          : row.state == TaskState::kPending && row.committed_attempt == 0;
   } else if (is_open(previous.state)) {
     is_expected &=
         row.is_stale == previous.is_stale &&

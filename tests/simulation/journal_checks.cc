@@ -134,7 +134,8 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   const uint64_t worker_id = record.worker_id();
   session_epochs_[worker_id] = record.session_epoch();
   absent_workers_.erase(worker_id);
-  if (record.is_absent()) absent_workers_[worker_id] = world_.get_worker(record.name() + ":1").index;
+  if (record.is_absent() || record.may_have_replicas())
+    absent_workers_[worker_id] = world_.get_worker(record.name() + ":1").index;
   if (!std::exchange(is_live_[worker_id], record.is_live()) || record.is_live()) return;
   replicas_.record_loss(worker_id);
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;
@@ -185,8 +186,11 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   if (previous.state == TaskState::kSaving && row.committed_attempt == 0) job.discard_times[task] = turn_time_;
   if (row.state == TaskState::kDone && job.get_rerun_mode(task) == RerunMode::kNever && previous.attempt_count > 0)
     batch_end_checks_.push_back([this, &job, task] { check_protection(job, task); });
-  if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever)
+  if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever) {
     check_end_of_sync(job, task);
+  } else if (previous.state == TaskState::kSaving && row.state == TaskState::kPending) {
+    check_repeat_of_never_task(job, task, previous.committed_attempt);
+  }
   if (row.failure_count > previous.failure_count) {
     const AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
     SIMULATION_EXPECT(attempt || (row.attempt_count > kMaxWorkerErrors && count_faults({FaultKind::kFailingDisk}) > 0),

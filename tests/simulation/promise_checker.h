@@ -96,6 +96,8 @@ class PromiseChecker : public Observer {
   void check_protection(JobHistory& job, TaskIndex task);
   // Call after the turn in which the scheduler has ordered `worker_id` to delete a durable replica of `id`.
   void check_protected_delete(uint64_t worker_id, const ObjectId& id, const ObjectContent& content, bool is_shutdown);
+  // Call when the outputs of `attempt_number` of a task with rerun=never are discarded before they are protected.
+  void check_repeat_of_never_task(JobHistory& job, TaskIndex task, uint32_t attempt_number);
   void record_protected_objects(JobHistory& job) const;
   // Whether the commit of `attempt` would roll back a finished task with rerun=never.
   bool contradicts_never_task(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const;

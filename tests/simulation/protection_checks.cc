@@ -85,6 +85,26 @@ void PromiseChecker::check_protected_delete(uint64_t worker_id, const ObjectId& 
                     earlier_holders.back(), fmt::join(holders, ","));
 }
 
+void PromiseChecker::check_repeat_of_never_task(JobHistory& job, TaskIndex task, uint32_t attempt_number) {
+  const AttemptId id = {job.journaled.id, task, attempt_number};
+  const AttemptHistory& attempt = get_attempt(id);
+  const auto& files = world_.workers[attempt.worker]->disk.files;
+  const bool is_intact = std::ranges::all_of(job.list_outputs(task), [&](ObjectIndex output) {
+    const auto file = files.find(ObjectId{id.job, output, attempt_number});
+    return !job.is_needed(output) || (file != files.end() && !file->second.is_corrupt);
+  });
+  const bool has_waited = turn_time_ >= attempt.exit_time + world_.scenario.scheduler_options.missing_input_timeout_us;
+  if (has_waited && !(is_intact && is_live_[attempt.worker_id])) return;
+  // The record of a rollback's cause follows in the same batch.
+  batch_end_checks_.push_back([this, &job, id] {
+    const bool has_stale_input = std::ranges::any_of(job.graph.get_inputs(id.task), [&](ObjectIndex input) {
+      return job.journaled.tasks[job.graph.get_producer(input)].is_stale;
+    });
+    SIMULATION_EXPECT(has_stale_input || job.has_superseded_input(get_attempt(id)),
+                      "promise 5: {} has rerun=never and is discarded although its worker may have the outputs", id);
+  });
+}
+
 void PromiseChecker::record_protected_objects(JobHistory& job) const {
   for (ObjectIndex object = 0; job.is_live() && object < job.graph.get_object_count(); ++object) {
     if (!(job.is_never_output(object) || job.is_input_file(object)) ||

@@ -82,12 +82,18 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
   const auto missing_objects = core.get_missing_objects(job);
   const auto missing =
       std::ranges::find_if(missing_objects, [&](const auto& entry) { return entry.second > core.get_time(); });
-  if (missing != missing_objects.end()) {
-    status->add_notes(fmt::format(
-        "{} cannot be recomputed; waiting {} more for a holder to return",
-        job.graph->get_object_name(get_index(missing->first)),
-        format_duration(missing->second - core.get_time() + core.get_remaining_absence(job, missing->first))));
+  if (missing == missing_objects.end()) return;
+  const std::string name = job.graph->get_object_name(get_index(missing->first));
+  for (const WorkerIndex index : core.get_live_workers()) {
+    const WorkerEntry& holder = core.get_worker(index);
+    if (!std::ranges::binary_search(holder.health.unreachable_replicas, missing->first)) continue;
+    return status->add_notes(
+        fmt::format("{} cannot be recomputed; waiting for a holder to return: no peer can reach worker {} at {}", name,
+                    holder.get_name(), holder.data_address));
   }
+  status->add_notes(fmt::format(
+      "{} cannot be recomputed; waiting {} more for a holder to return", name,
+      format_duration(missing->second - core.get_time() + core.get_remaining_absence(job, missing->first))));
 }
 
 const char* get_worker_state(const WorkerEntry& worker) {

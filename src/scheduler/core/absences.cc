@@ -20,6 +20,8 @@ bool may_have_job_replicas(const WorkerEntry& worker, const Job& job) {
          find_oldest_job_id(job) < worker.record.first_unknown_job();
 }
 
+bool is_absent(const WorkerEntry& worker) { return !worker.is_live() && worker.record.is_absent(); }
+
 // Returns the largest --disk-limit of the workers in `indexes` that satisfy `is_counted`, or 0.
 uint64_t find_largest_limit(const State& state, const auto& indexes, const auto& is_counted) {
   uint64_t bytes = 0;
@@ -30,31 +32,42 @@ uint64_t find_largest_limit(const State& state, const auto& indexes, const auto&
   return bytes;
 }
 
+// Returns the sorted outputs of rerun=never that `worker` has, even if no peer can reach them.
+std::vector<Key> list_never_outputs(const State& state, const WorkerEntry& worker) {
+  std::vector<Key> keys = worker.health.unreachable_replicas;
+  for (const auto& [key, replica] : worker.replicas) {
+    if (replica.is_present()) keys.push_back(key);
+  }
+  std::erase_if(keys, [&](Key key) {
+    const Job* job = state.find_live_job(get_job_id(key));
+    return job == nullptr || !job->is_never_output(get_index(key));
+  });
+  std::ranges::sort(keys);
+  return keys;
+}
+
 }  // namespace
 
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
   const bool is_unreported = worker.session == SessionState::kAwaited;
-  const bool has_replicas = is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty());
-  const bool is_deleted = worker.record.is_ephemeral();
-  const bool is_absent =
-      !worker.record.is_replaced() && !is_deleted &&
-      (is_unreported || worker.is_restart_expected() || (worker.record.is_draining() && has_replicas));
+  std::vector<Key> never_outputs = list_never_outputs(state, worker);
+  const bool has_replicas =
+      is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty() || !never_outputs.empty());
+  const bool keeps_directory = !worker.record.is_replaced() && !worker.record.is_ephemeral();
+  const bool is_expected = keeps_directory && (is_unreported || worker.is_restart_expected() ||
+                                               (worker.record.is_draining() && has_replicas));
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
-    record.set_is_absent(is_absent);
-    record.set_may_have_replicas(is_absent && has_replicas);
+    record.set_is_absent(is_expected);
+    record.set_may_have_replicas(keeps_directory && has_replicas && (is_expected || !never_outputs.empty()));
     if (!is_unreported) record.set_first_unknown_job(get_next_job_id(state));
   });
-  state.absences.erase(worker.index);
+  state.departures.erase(worker.index);
   // Another worker of the same size may replace one whose directory is deleted.
-  if (is_deleted || (!is_absent && !is_drained && !worker.record.is_draining()))
-    state.lost_disk_timeouts_us[worker.index] = get_absence_timeout(state.options);
-  if (!is_absent) return;
-  std::vector<Key> replicas = worker.list_replicas();
-  std::erase_if(replicas, [&](Key key) { return !worker.has_present_replica(key); });
-  // The replicas of an unreachable worker are not listed.
-  state.absences[worker.index] = {get_absence_timeout(state.options),
-                                  worker.is_unreachable() || is_unreported ? 0 : worker.last_heard_at,
-                                  std::move(replicas)};
+  if (!is_expected && !worker.record.is_ephemeral() && (is_drained || worker.record.is_draining())) return;
+  // The other replicas of an unreachable worker are not listed.
+  state.departures[worker.index] = {get_absence_timeout(state.options),
+                                    worker.is_unreachable() || is_unreported ? 0 : worker.last_heard_at,
+                                    std::move(never_outputs)};
 }
 
 void record_location(State& state, const WorkerEntry& worker, uint64_t location_id) {
@@ -84,67 +97,61 @@ void restore_absences(State& state) {
         record.set_may_have_replicas(true);
       });
     }
-    if (worker->record.is_absent() && !worker->is_live())
-      state.absences[worker->index] = {get_absence_timeout(state.options)};
+    if (!worker->is_live() && (worker->record.is_absent() || worker->record.may_have_replicas()))
+      state.departures[worker->index] = {get_absence_timeout(state.options)};
   }
 }
 
 void expire_absences(State& state) {
   const TimeUs elapsed_us = state.was_paused() || state.live_workers.empty() ? 0 : state.now - state.last_tick_at;
-  for (TimeUs& timeout_us : state.lost_disk_timeouts_us | std::views::values) timeout_us -= elapsed_us;
-  absl::erase_if(state.lost_disk_timeouts_us, [&](const auto& entry) {
+  for (Departure& departure : state.departures | std::views::values) departure.remaining_us -= elapsed_us;
+  absl::erase_if(state.departures, [&](const auto& entry) {
     const WorkerEntry& worker = state.get_worker(entry.first);
-    return entry.second <= 0 || worker.is_live() || worker.record.is_replaced();
-  });
-  for (auto entry = state.absences.begin(); entry != state.absences.end();) {
-    const WorkerEntry& worker = state.get_worker(entry->first);
-    entry->second.remaining_us -= elapsed_us;
-    if (entry->second.remaining_us > 0 && !worker.is_live() && !worker.record.is_replaced()) {
-      ++entry;
-      continue;
-    }
+    if (entry.second.remaining_us > 0 && !worker.is_live() && !worker.record.is_replaced()) return false;
+    if (!worker.record.is_absent() && !worker.record.may_have_replicas()) return true;
     if (!worker.is_live()) state.log_line(fmt::format("worker {} is no longer expected to return", worker.get_name()));
     update_worker_record(state, worker, [](pb::WorkerRecord& record) {
       record.set_is_absent(false);
       record.set_may_have_replicas(false);
     });
-    entry = state.absences.erase(entry);
-  }
+    return true;
+  });
 }
 
 std::vector<std::string> list_absent_workers(const State& state) {
   std::vector<std::string> names;
-  for (const auto& [index, absence] : state.absences) {
-    if (!state.get_worker(index).is_live()) names.push_back(state.get_worker(index).get_name());
+  for (const WorkerIndex index : state.departures | std::views::keys) {
+    if (is_absent(state.get_worker(index))) names.push_back(state.get_worker(index).get_name());
   }
   return names;
 }
 
 bool has_absent_worker(const State& state) {
-  return std::ranges::any_of(state.absences,
-                             [&](const auto& entry) { return !state.get_worker(entry.first).is_live(); });
+  return std::ranges::any_of(state.departures,
+                             [&](const auto& entry) { return is_absent(state.get_worker(entry.first)); });
 }
 
-bool has_absent_holder(const State& state, const Job& job) {
-  return find_oldest_absent_inventory(state, job).has_value();
-}
-
-bool may_have_absent_replica(const State& state, const Job& job, ObjectIndex object) {
-  return std::ranges::any_of(state.absences, [&](const auto& entry) {
-    const auto& [index, absence] = entry;
+const WorkerEntry* find_unlisted_holder(const State& state, const Job& job, ObjectIndex output) {
+  const Key key = job.get_key(output);
+  for (const WorkerIndex index : state.live_workers) {
+    if (std::ranges::binary_search(state.get_worker(index).health.unreachable_replicas, key))
+      return &state.get_worker(index);
+  }
+  for (const auto& [index, departure] : state.departures) {
     const WorkerEntry& worker = state.get_worker(index);
     // The replicas of a worker that left before the job's takeover have the ids of an earlier job.
-    const bool is_listed = absence.inventory_at != 0 && job.get_id() < worker.record.first_unknown_job();
-    return may_have_job_replicas(worker, job) &&
-           (!is_listed || std::ranges::binary_search(absence.replicas, job.get_key(object)));
-  });
+    const bool is_known = departure.inventory_at != 0 && job.get_id() < worker.record.first_unknown_job();
+    if (may_have_job_replicas(worker, job) && (!is_known || std::ranges::binary_search(departure.never_outputs, key)))
+      return &worker;
+  }
+  return nullptr;
 }
 
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job) {
   std::optional<TimeUs> time;
-  for (const auto& [index, absence] : state.absences) {
-    if (may_have_job_replicas(state.get_worker(index), job))
-      time = std::min(time.value_or(absence.inventory_at), absence.inventory_at);
+  for (const auto& [index, departure] : state.departures) {
+    if (is_absent(state.get_worker(index)) && may_have_job_replicas(state.get_worker(index), job))
+      time = std::min(time.value_or(departure.inventory_at), departure.inventory_at);
   }
   return time;
 }
@@ -153,19 +160,16 @@ TimeUs get_remaining_absence(const State& state, const Job& job, Key key) {
   const auto missing_since = state.missing_since.find(key);
   if (missing_since == state.missing_since.end()) return 0;
   TimeUs remaining_us = 0;
-  for (const auto& [index, absence] : state.absences) {
-    if (may_have_job_replicas(state.get_worker(index), job) && missing_since->second >= absence.inventory_at)
-      remaining_us = std::max(remaining_us, absence.remaining_us);
+  for (const auto& [index, departure] : state.departures) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (is_absent(worker) && may_have_job_replicas(worker, job) && missing_since->second >= departure.inventory_at)
+      remaining_us = std::max(remaining_us, departure.remaining_us);
   }
   return remaining_us;
 }
 
-uint64_t get_largest_absent_disk_bytes(const State& state) {
-  return find_largest_limit(state, state.absences | std::views::keys, std::not_fn(&WorkerEntry::is_live));
-}
-
-uint64_t get_largest_lost_disk_bytes(const State& state) {
-  return find_largest_limit(state, state.lost_disk_timeouts_us | std::views::keys, std::not_fn(&WorkerEntry::is_live));
+uint64_t get_largest_departed_disk_bytes(const State& state) {
+  return find_largest_limit(state, state.departures | std::views::keys, std::not_fn(&WorkerEntry::is_live));
 }
 
 bool has_larger_lost_disk(const State& state, const Demand& demand) {
@@ -173,7 +177,7 @@ bool has_larger_lost_disk(const State& state, const Demand& demand) {
   const auto is_remaining = [&](const WorkerEntry& worker) {
     return worker.keeps_replicas() && worker.can_fit(demand);
   };
-  return find_largest_limit(state, state.lost_disk_timeouts_us | std::views::keys, is_lost) >
+  return find_largest_limit(state, state.departures | std::views::keys, is_lost) >
          find_largest_limit(state, state.live_workers, is_remaining);
 }
 

@@ -1,6 +1,9 @@
 // A worker is absent if it has left in a way that suggests a restart: it did not report after a scheduler restart, it
 // exited in mid-drain, or it drained on a signal. It counts as lost, so its outputs are recomputed. But until it
 // returns or the absence timeout ends, no step is taken that its return could not undo.
+//
+// A worker that has crashed or been cut off is not absent. For the same timeout, its disk still counts as available,
+// and a takeover waits for its outputs of rerun=never.
 #pragma once
 
 #include "scheduler/core/state.h"
@@ -23,20 +26,18 @@ void expire_absences(State& state);
 
 std::vector<std::string> list_absent_workers(const State& state);
 bool has_absent_worker(const State& state);
-// Whether an absent worker may return with replicas of `job`, or of a job that it has taken over.
-bool has_absent_holder(const State& state, const Job& job);
-// Whether one of those workers may have `object`. Their replicas are known only until the scheduler restarts.
-bool may_have_absent_replica(const State& state, const Job& job, ObjectIndex object);
-// Returns the earliest Absence::inventory_at of those workers.
+// Returns a worker that may have the `output` of rerun=never, although the directory does not list it: one that no peer
+// can reach, or one that has left within the absence timeout. The replicas of the latter are known only until the
+// scheduler restarts.
+const WorkerEntry* find_unlisted_holder(const State& state, const Job& job, ObjectIndex output);
+// Returns the earliest Departure::inventory_at of the absent workers that may return with replicas of `job`, or of a
+// job that it has taken over.
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job);
 // Returns for how much longer those workers suspend the wait for the missing object `key`.
 TimeUs get_remaining_absence(const State& state, const Job& job, Key key);
-// Returns the highest --disk-limit of the workers that have crashed or been cut off within the absence timeout, or 0.
-// They are not absent, but nothing fails for the lack of a disk of that size.
-uint64_t get_largest_lost_disk_bytes(const State& state);
+// Returns the highest --disk-limit of the workers that may return, or 0. Nothing fails for the lack of such a disk.
+uint64_t get_largest_departed_disk_bytes(const State& state);
 // Whether such a worker can run a task with `demand`, and has a larger --disk-limit than each remaining one that can.
 bool has_larger_lost_disk(const State& state, const Demand& demand);
-// Returns the largest --disk-limit of an absent worker, or 0.
-uint64_t get_largest_absent_disk_bytes(const State& state);
 
 }  // namespace handoff

@@ -174,7 +174,7 @@ Verdict validate_report(const State& state, const Job& job, TaskIndex task, cons
     if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(job, task))
       return Verdict::kDefer;
     // An absent worker may return with the bytes from which a task with rerun=never has made its outputs.
-    if (is_complete && has_absent_holder(state, job) && find_contradicted_task(job, task, report))
+    if (is_complete && find_oldest_absent_inventory(state, job) && find_contradicted_task(job, task, report))
       return Verdict::kDefer;
   }
   if (!is_complete) return Verdict::kFailure;

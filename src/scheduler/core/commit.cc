@@ -230,9 +230,6 @@ bool is_saved(State& state, const Job& job, ObjectIndex output) {
   if (job.uploads.unavailable.contains(output) ||
       (!entry.is_needed() && (is_lost || !requires_protection(job, output))))
     return true;
-  // Only a takeover would read it, and that runs the task again if no copy is left.
-  if (!entry.is_needed() && !job.has_copy(output) && entry.silent_count == 0 && !state.is_in_grace_period())
-    return true;
   const Protection protection = collect_safe_copies(state, job, output).get_protection();
   if (job.is_never_output(output)) return protection.covers(get_required_protection(state, job));
   // The user has the original of an upload, so it waits only for a copy that is about to be made.

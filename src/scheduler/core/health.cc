@@ -34,13 +34,11 @@ void exclude_worker(State& state, WorkerEntry& worker, Exclusion exclusion, Time
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
 
-// With `is_awaited`, the consumers of those that cannot be recomputed wait for the worker's next handshake.
-void unlist_replicas(State& state, WorkerEntry& worker, bool is_awaited) {
+void unlist_replicas(State& state, WorkerEntry& worker) {
   for (const Key key : worker.list_replicas()) {
     Job& job = state.get_job(key);
-    if (is_awaited && worker.has_present_replica(key) && !job.can_recompute(get_index(key))) {
+    if (worker.has_present_replica(key) && !job.can_recompute(get_index(key)))
       worker.health.unreachable_replicas.push_back(key);
-    }
     forget_replica(state, job, get_index(key), worker);
   }
 }
@@ -58,14 +56,8 @@ void exclude_source(State& state, WorkerEntry& worker) {
                  fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
   for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
   record_reachability(state, worker, true);
-  const bool is_trial = ++health.unreachable_count <= kMaxTrialExclusions;
-  // A result that cannot be recomputed is never abandoned while its holder stays connected.
-  for (const Key key : is_trial ? std::vector<Key>() : worker.list_replicas()) {
-    const Job& job = state.get_job(key);
-    if (worker.has_present_replica(key) && job.is_never_output(get_index(key)) && job.is_pending_result(get_index(key)))
-      health.unreachable_replicas.push_back(key);
-  }
-  unlist_replicas(state, worker, /*is_awaited=*/is_trial);
+  ++health.unreachable_count;
+  unlist_replicas(state, worker);
 }
 
 // Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
@@ -159,8 +151,14 @@ void exclude_for_stuck_cleanup(State& state, WorkerEntry& worker) {
   health.exclusion = Exclusion::kUnreachable;
   health.first_excluded_at = state.now;
   health.excluded_until = INT64_MAX;
-  unlist_replicas(state, worker, /*is_awaited=*/true);
+  unlist_replicas(state, worker);
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
+}
+
+bool is_unreachable_replica_awaited(const WorkerEntry& worker, const Job& job, ObjectIndex object) {
+  const bool is_saving = job.get_row(job.graph->get_producer(object)).state == TaskState::kSaving;
+  return worker.health.unreachable_count <= kMaxTrialExclusions || has_stuck_cleanup(worker) ||
+         (job.is_never_output(object) && (is_saving || job.is_pending_result(object)));
 }
 
 void end_exclusion(State& state, WorkerEntry& worker) {

@@ -17,6 +17,9 @@ void exclude_for_stuck_cleanup(State& state, WorkerEntry& worker);
 inline bool has_stuck_cleanup(const WorkerEntry& worker) {
   return worker.session == SessionState::kConnecting && worker.is_unreachable();
 }
+// Whether the wait for `object`, one of the worker's `unreachable_replicas`, is suspended. Consumers fail after a few
+// exclusions in a row. But while the worker is connected, no task with rerun=never runs again or loses its result.
+bool is_unreachable_replica_awaited(const WorkerEntry& worker, const Job& job, ObjectIndex object);
 
 // For a download that failed on the disk of its receiver. It got its source at `started_at`.
 void record_disk_error(State& state, WorkerEntry& worker, TimeUs started_at);

@@ -14,16 +14,9 @@ namespace {
 
 // A task whose earlier commit is still valid counts as finished.
 void close_task(State& state, Job& job, TaskIndex task) {
-  if (job.is_upload(task)) return mark_saved(state, job, task);
   // The outputs of rerun=never are synced, and the held job makes their second copies.
-  const auto is_stored = [&](ObjectIndex output) {
-    const Object& entry = job.objects[output];
-    return job.has_copy(output) || entry.silent_count > 0 || !entry.is_needed() || state.is_in_grace_period();
-  };
-  if (job.get_row(task).state == TaskState::kSaving && !job.can_rerun(task) &&
-      std::ranges::all_of(job.get_outputs(task), is_stored)) {
+  if (job.is_upload(task) || (job.get_row(task).state == TaskState::kSaving && !job.can_rerun(task)))
     return mark_saved(state, job, task);
-  }
   if (job.get_row(task).state == TaskState::kSaving) discard_unsaved_outputs(state, job, task);
   TaskRow row = job.get_row(task);
   row.is_revoked = !row.has_committed() || row.is_stale;

@@ -74,8 +74,7 @@ absl::Status check_upload_size(const State& state, const Job& job) {
   for (const ObjectIndex object : list_unsaved_uploads(job)) {
     if (!job.can_recompute(object)) upload_bytes += job.get_size(object);
   }
-  if (upload_bytes <= std::max(get_largest_lost_disk_bytes(state), get_largest_absent_disk_bytes(state)))
-    return absl::OkStatus();
+  if (upload_bytes <= get_largest_departed_disk_bytes(state)) return absl::OkStatus();
   uint64_t capacity_bytes = 0;
   uint64_t worker_count = 0;
   for (const WorkerIndex index : state.live_workers) {

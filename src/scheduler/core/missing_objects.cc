@@ -1,6 +1,7 @@
 #include "scheduler/core/missing_objects.h"
 
 #include "scheduler/core/absences.h"
+#include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
 
 namespace handoff {
@@ -72,8 +73,12 @@ void restart_unreachable_waits(State& state) {
     if (time != inventory_times.end() && state.missing_since.at(key) >= time->second) object_deadline = deadline;
   }
   for (const WorkerIndex index : state.live_workers) {
-    for (const Key key : state.get_worker(index).health.unreachable_replicas) {
-      if (const auto wait = state.missing_objects.find(key); wait != state.missing_objects.end())
+    const WorkerEntry& worker = state.get_worker(index);
+    for (const Key key : worker.health.unreachable_replicas) {
+      const Job* job = state.find_live_job(get_job_id(key));
+      if (const auto wait = state.missing_objects.find(key);
+          job != nullptr && wait != state.missing_objects.end() &&
+          is_unreachable_replica_awaited(worker, *job, get_index(key)))
         wait->second = deadline;
     }
   }

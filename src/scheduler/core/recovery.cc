@@ -40,6 +40,12 @@ void fail_committed_consumers(State& state, Job& job, ObjectIndex object) {
   }
 }
 
+bool is_lost_before_save(const Job& job, ObjectIndex object) {
+  const TaskIndex producer = job.graph->get_producer(object);
+  return job.get_row(producer).state == TaskState::kSaving && !job.is_upload(producer) && !job.has_copy(object) &&
+         job.objects[object].is_needed();
+}
+
 void recover_object(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   const TaskIndex producer = job.graph->get_producer(object);
@@ -73,8 +79,9 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
     return abandon_object(state, job, object,
                           is_explained ? "" : "has replica_count=0 and its producer failed to rerun");
   }
-  if (row.state == TaskState::kSaving && !job.has_copy(object) && entry.is_needed()) {
-    return discard_unsaved_outputs(state, job, producer);
+  if (is_lost_before_save(job, object)) {
+    return job.can_rerun(producer) ? discard_unsaved_outputs(state, job, producer)
+                                   : start_missing_wait(state, job, object);
   }
   if (row.state != TaskState::kDone || !job.is_lost(object)) return;
   if (!job.can_rerun(producer)) return start_missing_wait(state, job, object);
@@ -192,7 +199,9 @@ void expire_missing_objects(State& state) {
   for (const Key key : expired_keys) {
     Job* job = state.find_live_job(get_job_id(key));
     const ObjectIndex object = get_index(key);
-    if (job == nullptr || !job->is_lost(object)) {
+    if (job != nullptr && is_lost_before_save(*job, object)) {
+      discard_unsaved_outputs(state, *job, job->graph->get_producer(object));
+    } else if (job == nullptr || !job->is_lost(object) || !state.missing_objects.contains(key)) {
       state.missing_objects.erase(key);
     } else if (job->can_rerun(job->graph->get_producer(object))) {
       continue;  // A stopped job has waited for this result, and now ends without it.
@@ -253,6 +262,7 @@ void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
   for (const ObjectIndex output : job.get_outputs(task)) {
     delete_all_replicas(state, job, output, DeleteReason::kUnsaved);
     invalidate_stored_copies(state, job, output);
+    end_missing_wait(state, job, output);
   }
   std::vector<ObjectRow> outputs = copy_output_rows(job, task);
   for (ObjectRow& output : outputs) output.attempt = 0;

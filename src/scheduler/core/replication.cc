@@ -362,8 +362,11 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
     return;
   }
   // The store protects what the workers cannot. An upload also gets their copies, because it does not wait for that.
-  if (is_protected && !can_workers_protect(state, job) && request_stored_copy(state, job, object) &&
-      job.is_never_output(object))
+  const auto is_unreachable = [&](WorkerIndex index) { return state.get_worker(index).health.unreachable_count > 0; };
+  if (is_protected &&
+      (!can_workers_protect(state, job) ||
+       std::ranges::any_of(job.objects[object].get_durable_holders(), is_unreachable)) &&
+      request_stored_copy(state, job, object) && job.is_never_output(object))
     return;
   // measure_protection calls again once the workers can give more.
   if (protection.covers(get_target_protection(state, job, object))) return;

@@ -42,7 +42,7 @@ DiskTotals sum_disks(const State& state) {
 DiskTotals get_seen_disks(const State& state, const Job& job, DiskTotals disks) {
   if (state.options.has_fixed_workers) return disks;
   // A worker that was lost just before the submit counts for one absence timeout.
-  const uint64_t lost_bytes = get_largest_lost_disk_bytes(state);
+  const uint64_t lost_bytes = get_largest_departed_disk_bytes(state);
   disks.pool_bytes = std::max({disks.pool_bytes, job.totals.max_pool_bytes(), lost_bytes});
   disks.largest_bytes = std::max({disks.largest_bytes, job.totals.max_disk_bytes(), lost_bytes});
   return disks;
@@ -230,7 +230,7 @@ bool fail_hopeless_job(State& state, std::span<Job* const> waiting_jobs) {
     if (!has_deadlock) return true;
     // A job that is alone and cannot go on exceeds the present pool.
     if (job->booking.held_bytes == state.admission.held_bytes) return has_seen_larger_disks(state, *job, disks);
-    return job->booking.held_bytes == 0 || get_largest_lost_disk_bytes(state) > 0;
+    return job->booking.held_bytes == 0 || get_largest_departed_disk_bytes(state) > 0;
   });
   if (jobs.empty()) return false;
   // An oversized task fails first, and otherwise the job that frees the most for the others.

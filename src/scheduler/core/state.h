@@ -71,11 +71,11 @@ struct StallState {
   absl::btree_set<std::pair<Key, WorkerIndex>> moved_replicas;
 };
 
-// See absences.h.
-struct Absence {
+// A worker that has left and may return. See absences.h.
+struct Departure {
   TimeUs remaining_us = 0;
-  TimeUs inventory_at = 0;    // The worker has no object that was already missing before this time.
-  std::vector<Key> replicas;  // Sorted. Complete unless `inventory_at` is 0.
+  TimeUs inventory_at = 0;         // The worker has no object that was already missing before this time.
+  std::vector<Key> never_outputs;  // Its replicas of those, sorted. Complete unless `inventory_at` is 0.
 };
 
 // A worker has yet to answer a CheckEnvironment.
@@ -133,10 +133,9 @@ struct State {
   uint32_t awaited_worker_count = 0;
   // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
   absl::btree_set<WorkerIndex> unreported_workers;
-  absl::btree_map<WorkerIndex, Absence> absences;
-  absl::btree_map<WorkerIndex, TimeUs> lost_disk_timeouts_us;  // See get_largest_lost_disk_bytes.
-  absl::btree_map<WorkerIndex, TimeUs> cleanup_start_times;    // The first heartbeats after a Welcome, until Ready.
-  absl::btree_set<WorkerIndex> fenced_workers;                 // Refused until their leases have expired.
+  absl::btree_map<WorkerIndex, Departure> departures;
+  absl::btree_map<WorkerIndex, TimeUs> cleanup_start_times;  // The first heartbeats after a Welcome, until Ready.
+  absl::btree_set<WorkerIndex> fenced_workers;               // Refused until their leases have expired.
   uint64_t activity_count = 0;  // Attempts, downloads with a source, promotions, and writes to storage.
   uint64_t next_fetch_id = 1;
   uint64_t target_choice_count = 0;

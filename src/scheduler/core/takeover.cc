@@ -362,12 +362,19 @@ HeldCopyWait check_held_copies(const State& state, const Job& job) {
     if (!held_job.is_never_output(object) || !is_kept_for_takeover(held_job, object) ||
         collect_safe_copies(state, held_job, object).get_protection().covers(get_required_protection(state, held_job)))
       continue;
-    if (!held_job.has_copy(object) && may_have_absent_replica(state, held_job, object)) {
-      return {true,
-              fmt::format("{} of the held job {} has rerun=never, and only a stopped worker such as {} may have "
-                          "it. Waiting up to {} for that worker, after which its task runs again",
-                          held_job.graph->get_object_name(object), held_job.get_id(),
-                          list_absent_workers(state).front(), format_duration(get_absence_timeout(state.options)))};
+    if (const WorkerEntry* holder =
+            held_job.has_copy(object) ? nullptr : find_unlisted_holder(state, held_job, object)) {
+      const std::string cause =
+          holder->is_live()
+              ? fmt::format("worker {} has it, which no peer can reach at {}. Waiting for that worker",
+                            holder->get_name(), holder->data_address)
+              : fmt::format(
+                    "a stopped worker such as {} may have it. Waiting up to {} for that worker, after which its "
+                    "task runs again",
+                    holder->get_name(), format_duration(get_absence_timeout(state.options)));
+      return {true, fmt::format("{0} of the held job {1} has rerun=never, and only {2}. `handoff cancel {1}` ends the "
+                                "wait, and deletes that job's outputs",
+                                held_job.graph->get_object_name(object), held_job.get_id(), cause)};
     }
     wait.is_repairing = wait.is_repairing || has_uncertain_worker ||
                         (held_job.has_copy(object) && has_free_copy_target(state, held_job, object));

@@ -131,6 +131,8 @@ void update_availability(State& state, Job& job, ObjectIndex object) {
   Object& entry = job.objects[object];
   const TaskIndex producer = job.graph->get_producer(object);
   const bool is_available = job.has_copy(object) && job.get_row(producer).has_committed() && job.is_current(producer);
+  if (job.get_row(producer).state == TaskState::kSaving && job.is_never_output(object) && job.has_copy(object))
+    end_missing_wait(state, job, object);
   if (std::exchange(entry.is_available, is_available) == is_available) return;
   if (job.graph->is_result(object)) update_collectable(state, job, object);
   if (is_available) {

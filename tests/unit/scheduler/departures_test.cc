@@ -192,6 +192,28 @@ TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfAWorkerThatLeftInMidDrain) {
   EXPECT_EQ(resume_job(), 1);
 }
 
+TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfACrashedWorker) {
+  hold_job();
+  replace_first_worker(2);
+  EXPECT_THAT(try_resume(), HasSubstr("only a stopped worker such as 1 may have it"));
+  pb::InventoryEntry replica;
+  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+  replica.mutable_content()->set_size_bytes(1);
+  connect_worker(1, 2, {replica});
+  responsive_worker_ids_.insert(1);
+  EXPECT_EQ(resume_job(), 1);
+}
+
+TEST_F(DeparturesTest, TakeoverWaitsForACrashedWorkerAcrossARestart) {
+  hold_job();
+  replace_first_worker(2);
+  restart_scheduler();
+  connect_worker(2);
+  EXPECT_THAT(try_resume(), HasSubstr("only a stopped worker"));
+  advance_time(get_absence_timeout(options_));
+  EXPECT_EQ(resume_job(), 0);
+}
+
 TEST_F(DeparturesTest, TakeoverRunsTheProducerOfTheOutputOfAnEphemeralWorker) {
   ephemeral_worker_ids_ = {1};
   hold_job();
@@ -271,6 +293,7 @@ class UnrelatedAbsenceTest : public DeparturesTest {
 };
 
 TEST_F(UnrelatedAbsenceTest, TakeoverRunsTheProducerOfALostOutputAgain) {
+  ephemeral_worker_ids_ = {1};
   hold_job();
   replace_first_worker(2);
   restart_scheduler();

@@ -92,11 +92,39 @@ TEST(ReachabilityTest, ResultIsCopiedForTheCollectorAfterAnyRestart) {
   }
 }
 
-TEST(ReachabilityTest, NeverTaskWhoseOutputNoPeerCanCopyRunsAgain) {
+TEST(ReachabilityTest, NeverTaskWhoseOutputNoPeerCanCopyRunsOnce) {
   Scenario scenario = make_scenario(
       R"({"name":"a","outputs":["o"],"results":["o"],"rerun":"never","command":["task","a","o:1000"]})", 2);
   scenario.faults.push_back({0, FaultKind::kBlockedDataPort, 0, 300 * kSecond});
+  EXPECT_EQ(run_to_finish(scenario).attempt_count(), 1);
+}
+
+TEST(ReachabilityTest, NeverOutputOnAClosedPortGoesThroughTheStore) {
+  Scenario scenario = make_scenario(R"({"store":"file:///store"}
+{"name":"a","outputs":["o"],"rerun":"never","command":["task","a","--sleep-ms","1000","o:1000"]}
+{"name":"b","inputs":["a/o"],"cpus":2,"command":["task","b"]})",
+                                    2);
+  scenario.workers[1].start_time = 500 * kMillisecond;
+  close_first_port(scenario);
+  scenario.deadline = 100 * kSecond;
   EXPECT_EQ(run_to_finish(scenario).attempt_count(), 2);
+}
+
+// The closed ports leave the output with one copy when its worker stops, and a third worker could run the task again.
+TEST(ReachabilityTest, UnprotectedNeverOutputIsAwaitedUntilItsWorkerHasRestarted) {
+  for (const auto& [kind, attempt_count] :
+       {std::pair(FaultKind::kWorkerCrash, 1), std::pair(FaultKind::kEmptyDisk, 2)}) {
+    Scenario scenario = make_scenario(
+        R"({"name":"a","outputs":["o"],"results":["o"],"rerun":"never","command":["task","a","--sleep-ms","5000","o:1000"]})",
+        2);
+    scenario.workers[0].start_time = scenario.workers[1].start_time = 0;
+    scenario.faults = {{2 * kSecond, FaultKind::kBlockedDataPort, 0, 6 * kSecond},
+                       {2 * kSecond, FaultKind::kBlockedDataPort, 1, 6 * kSecond},
+                       {6 * kSecond, kind, 0, 10 * kSecond},
+                       {6 * kSecond, kind, 1, 10 * kSecond}};
+    scenario.workers.push_back({.start_time = 7 * kSecond});
+    EXPECT_EQ(run_to_finish(scenario).attempt_count(), attempt_count);
+  }
 }
 
 }  // namespace
