@@ -108,6 +108,22 @@ def test_cancel_removes_an_upload_whose_id_no_worker_knows(
     wait_until(lambda: not bucket.list_incomplete_uploads(), "the uploads are aborted", timeout=30)
 
 
+def test_finished_job_removes_the_upload_of_a_file_that_its_rerun_lacks(
+    bucket: Bucket, start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(worker_count=1)
+    bucket.proxy.faults = [fault := Fault("error", "^PUT .*/exports/")]
+    job = "[tasks.t]\ncommand = 'mkdir out/x; echo a > out/x/$HANDOFF_ATTEMPT'\noutputs = ['x']\nresults = ['x']\n"
+    job_id = cluster.submit(job, "--results", f"{bucket.url}/results")
+    wait_until(lambda: fault.hit_count > 0, "the export cannot write its intent")
+    cluster.workers["worker-0"].kill()
+    assert bucket.list_incomplete_uploads() == ["results/t/x/1"]
+    bucket.proxy.faults = []
+    cluster.start_worker()
+    cluster.run("wait", job_id)
+    wait_until(lambda: not bucket.list_incomplete_uploads(), "the upload is aborted", timeout=30)
+
+
 def test_lost_reply_leaves_no_upload_of_a_backup(bucket: Bucket, cluster: Cluster) -> None:
     url = f"{bucket.url}/results"
     cluster.run("run", cluster.write_job(make_single_job("old")), "--results", url)

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,7 @@ struct StoreDeletes {
   size_t ordered_url_count = 0;
   bool has_new_writer = false;  // A worker that may have written to the prefix has returned during that order.
   StorageFailures failures;
+  std::optional<TimeUs> first_done_at;  // Of a results URL, whose order is repeated.
 };
 
 struct StorageState {

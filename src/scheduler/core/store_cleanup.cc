@@ -22,14 +22,23 @@ void record_prefix(State& state, JobId job, const std::string& url, bool is_dele
 
 std::string get_results_url(const std::string& prefix) { return prefix.substr(0, prefix.rfind('#')); }
 
-// The export that delivers a task's results aborts all its earlier ones.
+// Each receipt answers one order. Any other order may have left an upload that no record names.
 bool may_have_unfinished_export(const Job& job) {
-  if (job.totals.export_sequence() == 0) return false;
-  return std::ranges::any_of(std::views::iota(TaskIndex{0}, job.graph->get_task_count()), [&](TaskIndex task) {
-    return job.get_row(task).has_committed() && std::ranges::any_of(job.get_outputs(task), [&](ObjectIndex output) {
-             return job.graph->is_result(output) && job.get_object_row(output).delivery != Delivery::kDelivered;
-           });
-  });
+  return job.totals.export_sequence() > 0 &&
+         std::cmp_greater(job.totals.export_sequence(),
+                          std::ranges::count_if(job.journaled.tasks, &TaskRow::has_receipt));
+}
+
+// A request that starts an S3 upload may take effect until its signature expires, so the uploads are aborted again at
+// doubling intervals until then. Returns whether another order is due.
+bool schedule_repeat(const State& state, const std::string& prefix, StoreDeletes& deletes) {
+  constexpr TimeUs kSignatureLifetimeUs = 900 * kSecond;
+  constexpr TimeUs kMinIntervalUs = 5 * kSecond;
+  if (state.storage.prefixes.at({deletes.ended_job, prefix}) == 0 || !prefix.starts_with("s3://")) return false;
+  if (!deletes.first_done_at) deletes.first_done_at = state.now;
+  const TimeUs elapsed_us = state.now - *deletes.first_done_at;
+  deletes.failures.retry_at = state.now + std::max(elapsed_us, kMinIntervalUs);
+  return elapsed_us < kSignatureLifetimeUs;
 }
 
 StoreDeletes& edit_deletes(State& state, const std::string& prefix) {
@@ -150,11 +159,12 @@ void finish_store_delete(State& state, const std::string& prefix, const pb::Stor
   StoreDeletes& deletes = edit_deletes(state, prefix);
   deletes.order_id = 0;
   if (answer == nullptr) return;
-  if (answer->failure() != pb::StorageFinished::FAILURE_NONE)
+  if (answer->failure() != pb::StorageFinished::FAILURE_NONE && !deletes.first_done_at)
     return add_failure(state, deletes.failures, answer->message());
   deletes.failures = {};
   deletes.urls.erase(deletes.urls.begin(), deletes.urls.begin() + static_cast<ptrdiff_t>(deletes.ordered_url_count));
   if (deletes.ordered_url_count == 0 && !deletes.has_new_writer) {
+    if (schedule_repeat(state, prefix, deletes)) return;
     record_prefix(state, deletes.ended_job, prefix, /*is_deleted=*/true);
     state.storage.deletes.erase(prefix);
   } else if (deletes.urls.empty() && deletes.ended_job == 0) {
@@ -165,7 +175,8 @@ void finish_store_delete(State& state, const std::string& prefix, const pb::Stor
 bool has_untried_store_deletes(const State& state) {
   return std::ranges::any_of(state.storage.deletes, [&](const auto& entry) {
     const auto& [prefix, deletes] = entry;
-    return deletes.ended_job != 0 && deletes.failures.count == 0 && !may_have_writer(state, prefix);
+    return deletes.ended_job != 0 && deletes.failures.count == 0 && !deletes.first_done_at &&
+           !may_have_writer(state, prefix);
   });
 }
 
@@ -178,7 +189,7 @@ std::vector<std::string> list_store_delete_notes(const State& state, JobId job) 
                                     : "the incomplete uploads below " + get_results_url(prefix);
     if (deletes.failures.count > 0) {
       notes.push_back(fmt::format("workers keep trying to delete {}: {}", subject, deletes.failures.message));
-    } else if (state.live_workers.empty()) {
+    } else if (state.live_workers.empty() && !deletes.first_done_at) {
       notes.push_back(fmt::format("the next worker that joins deletes {}", subject));
     }
   }

@@ -156,6 +156,29 @@ TEST_F(StorageTest, CancelAbortsUnfinishedExportsEvenAfterARestart) {
   EXPECT_EQ(deletes[0].delete_stored().prefix_url(), "");
 }
 
+TEST_F(StorageTest, FinishedJobWithoutAFailedExportAbortsNothing) {
+  answer_order(commit_result().order_id());
+  EXPECT_TRUE(collect_messages(pb::SchedulerMessage::kDeleteStored, 20 * kSecond).empty());
+  EXPECT_EQ(query_status(1).job_status().state(), "finished");
+}
+
+TEST_F(StorageTest, UploadsOfAFailedExportAreAbortedUntilItsSignaturesExpire) {
+  answer_order(commit_result().order_id(), Answer::FAILURE_UNAVAILABLE);
+  answer_order(wait_for_export().order_id());
+  std::vector<int> order_times_s;
+  for (int time_s = 0; time_s < 3000; time_s += 5) {
+    for (const pb::SchedulerMessage& message : collect_messages(pb::SchedulerMessage::kDeleteStored, 5 * kSecond)) {
+      order_times_s.push_back(time_s);
+      answer_order(message.delete_stored().order_id());
+    }
+  }
+  EXPECT_EQ(query_status(1).job_status().state(), "finished");
+  ASSERT_GE(order_times_s.size(), 8U);
+  EXPECT_LE(order_times_s.size(), 10U);
+  EXPECT_EQ(order_times_s.front(), 0);
+  EXPECT_GE(order_times_s.back(), 900);
+}
+
 TEST_F(StorageTest, StoppedJobExportsResultWhoseSiblingIsLost) {
   connect_worker(1, 2);
   submit_with_storage(R"({"max_failed_tasks":1}
