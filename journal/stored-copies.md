@@ -92,3 +92,14 @@ with a `file://` results URL. Those are single runs on a machine with a load of 
 Workers without the mount of a `file://` store made the scheduler give up the only copy of a `never` output within 0.2 s. Waiting for the absence
 timeout only moved that loss to ten minutes. Now a worker reports a copy as missing only if it sees `.handoff-store`, and otherwise reports an outage.
 The cost is that a job whose whole store was deleted waits, with a note, until that directory exists again.
+
+## Uploads without bytes
+
+The id of an S3 upload is known only from the reply to its start, and MinIO lists uploads only by their whole key. So an export first writes a marker with
+its paths, and a job's end aborts all uploads to the paths of markers without a receipt. That had two holes: a finished job skipped it, although a rerun's
+directory may lack a file of the first export, and it looked only twice, 5 s apart. Now it runs whenever a job has sent more orders than it has receipts,
+and the scheduler repeats it at doubling intervals for the 15 minutes in which S3 accepts a signature.
+
+Letting a cancelled export wait for the reply to its start was rejected: it does not help if the worker is dead, and a worker is not ready while a
+cancelled order runs, so an outage of the storage would have kept it from reconnecting. The repeats have a cost: if the results URL is deleted and used again
+within those 15 minutes, its epochs start again, and a repeat can abort an export of the new job, which is then ordered again.
