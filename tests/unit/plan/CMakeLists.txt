@@ -1,1 +1,1 @@
-add_handoff_test(plan handoff_plan SHARDS 2)
+add_handoff_test(plan handoff_plan SINGLE_THREADED SHARDS 2)

@@ -1,1 +1,1 @@
-add_handoff_test(scheduler handoff_scheduler)
+add_handoff_test(scheduler handoff_scheduler SINGLE_THREADED)

@@ -13,8 +13,10 @@ const std::array<uint64_t, 2> kMinSharedDiskSizes = {SchedulerOptions().min_shar
 
 constexpr char kStoreKey[] = R"(,"store":"file:///store")";
 
-class AdmissionTest : public testing::TestWithParam<PolicyKind> {
+class AdmissionFixture : public testing::Test {
  protected:
+  virtual PolicyKind get_policy() const = 0;
+
   // Returns the name of the task's output as a JSON string. `inputs` is a list of those.
   std::string add_task(const std::vector<std::string>& inputs, uint64_t size_bytes, bool has_hint = false,
                        int failure_count = 0) {
@@ -41,7 +43,7 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
   pb::JobStatus run_job(size_t worker_count, uint64_t disk_limit_bytes, size_t job_count = 1,
                         std::vector<Fault> faults = {}) {
     const SimulationResult result = run_simulation(
-        {.policy = GetParam(),
+        {.policy = get_policy(),
          .scheduler_options = scheduler_options_,
          .workers = std::vector<WorkerSettings>(worker_count, {.disk_limit_bytes = disk_limit_bytes}),
          .jobs = std::vector<JobScenario>(
@@ -102,7 +104,7 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
     const WorkerSettings worker = {
         .disk_limit_bytes = 19 * kMegabyte, .link_bytes_per_second = 2e7, .reports_exit = false};
     const SimulationResult result = run_simulation({.seed = seed,
-                                                    .policy = GetParam(),
+                                                    .policy = get_policy(),
                                                     .workers = {worker, worker},
                                                     .jobs = std::move(jobs),
                                                     .faults = std::move(faults),
@@ -112,8 +114,8 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
   }
 
   // Runs `job` on disks of 45 and 19 MB, and empties the first after 40 s.
-  static SimulationResult run_with_loss_of_larger_disk(const JobScenario& job) {
-    return run_simulation({.policy = GetParam(),
+  SimulationResult run_with_loss_of_larger_disk(const JobScenario& job) const {
+    return run_simulation({.policy = get_policy(),
                            .workers = {{.disk_limit_bytes = 45 * kMegabyte}, {.disk_limit_bytes = 19 * kMegabyte}},
                            .jobs = {job},
                            .faults = {{40 * kSecond, FaultKind::kEmptyDisk, 0, kSecond}},
@@ -128,6 +130,15 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
 
  private:
   int task_count_ = 0;
+};
+
+class AdmissionTest : public AdmissionFixture, public testing::WithParamInterface<PolicyKind> {
+  PolicyKind get_policy() const override { return GetParam(); }
+};
+
+// A sweep over the time of a fault has one test for each second, so that its slow simulations run in different shards.
+class AdmissionSweepTest : public AdmissionFixture, public testing::WithParamInterface<std::tuple<PolicyKind, int>> {
+  PolicyKind get_policy() const override { return std::get<PolicyKind>(GetParam()); }
 };
 
 TEST_P(AdmissionTest, GrowingChainsWithHintsFinishOnTheSpaceOfOne) {
@@ -436,12 +447,13 @@ TEST_P(AdmissionTest, JobWaitsForAThirdMachineInsteadOfKeepingOneCopy) {
               testing::ElementsAre(testing::HasSubstr("to keep its outputs with rerun=never")));
 }
 
-TEST_P(AdmissionTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnother) {
+TEST_P(AdmissionSweepTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnother) {
   add_overlapping_downloads();
   const JobScenario full_job = take_job(0, 0);
   add_downloads(1);
   const JobScenario job = take_job(0, 500 * kMillisecond);
-  for (TimeUs time = 5 * kSecond; time < 15 * kSecond; time += CASE_STRIDE * 200 * kMillisecond) {
+  const TimeUs first_time = std::get<int>(GetParam()) * kSecond;
+  for (TimeUs time = first_time; time < first_time + kSecond; time += 200 * kMillisecond) {
     for (const uint32_t worker : {0, 1})
       EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}, 1, {full_job}), "")
           << "time_us=" << time << " worker=" << worker;
@@ -572,8 +584,9 @@ TEST_P(AdmissionTest, CopyThatReleasesSpaceHasPriorityOnFullDisks) {
   EXPECT_EQ(run_simulation(scenario).violation, "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest,
-                         testing::Values(PolicyKind::kDefault, PolicyKind::kGreedy, PolicyKind::kHostile));
+const auto kPolicies = testing::Values(PolicyKind::kDefault, PolicyKind::kGreedy, PolicyKind::kHostile);
+INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest, kPolicies);
+INSTANTIATE_TEST_SUITE_P(PoliciesAndSeconds, AdmissionSweepTest, testing::Combine(kPolicies, testing::Range(5, 15)));
 
 }  // namespace
 }  // namespace handoff::simulation

@@ -14,7 +14,7 @@ void expect_no_violation(uint64_t seed, std::optional<Focus> focus, bool holds_j
   Scenario original = generate_random_scenario(seed, focus);
   original.policy = policy;
   if (holds_jobs) add_held_jobs(original);
-  for (int timing = 0; timing < timing_count; timing += CASE_STRIDE) {
+  for (int timing = 0; timing < timing_count; ++timing) {
     Scenario scenario = original;
     scenario.seed += timing;
     for (Fault& fault : scenario.faults) fault.time += timing / 4 * 100 * kMillisecond;
@@ -36,9 +36,14 @@ TEST(PinnedScenarioTest, DrainKeepsTheLastCopyOfAnInputFile) { expect_no_violati
 
 TEST(PinnedScenarioTest, JobOnMinimalDisksSurvivesOneLoss) { expect_no_violation(24013882, Focus::kRedundancy, false); }
 
-TEST(PinnedScenarioTest, JobsWithHoldsOnMinimalDisksSurviveOneLoss) {
-  for (const uint64_t seed : {700008339, 700011239, 700006014}) expect_no_violation(seed, Focus::kRedundancy, true);
+// Each of these slow seeds is a test, so that they run in different shards.
+class PinnedHoldTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(PinnedHoldTest, JobsWithHoldsOnMinimalDisksSurviveOneLoss) {
+  expect_no_violation(GetParam(), Focus::kRedundancy, true);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PinnedHoldTest, testing::Values(700008339, 700011239, 700006014));
 
 TEST(PinnedScenarioTest, TakeoverOnMinimalDisksKeepsIrreplaceableInputs) {
   for (const uint64_t seed : {800002585, 800005296}) expect_no_violation(seed, Focus::kRedundancy, true);

@@ -1,1 +1,1 @@
-add_handoff_test(worker handoff_worker)
+add_handoff_test(worker handoff_worker SINGLE_THREADED)
