@@ -16,14 +16,14 @@ BUILD_DIRECTORY ?= build$(if $(SANITIZER),-$(subst $(comma),-,$(SANITIZER)))
 PREFIX ?= /usr/local
 RUFF ?= ruff
 CPU_COUNT := $(shell nproc)
-# A process-level test keeps several processes busy.
+# A unit test keeps a CPU busy, and some keep two.
 TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) > 4 ? $(CPU_COUNT) / 3 + 1 : 2 )))
+# A process-level test waits for much of its time.
+PROCESS_TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) > 4 ? $(CPU_COUNT) * 5 / 8 : 2 )))
 # A fault test mostly waits for leases.
-FAULT_TEST_JOBS ?= $(shell echo $$(( $(TEST_JOBS) + 6 )))
+FAULT_TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) / 6 + 8 )))
 # Each suite ends with a few long tests, so a large machine runs the suites concurrently.
 SUITE_JOBS ?= $(shell echo $$(( $(CPU_COUNT) >= 16 ? 3 : 1 )))
-# TSan makes the simulations about 25 times slower.
-UNIT_TIMEOUT_SECONDS := $(if $(SANITIZER),2400,900)
 SUITES := unit-suite process-suite fault-suite
 
 export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
@@ -40,7 +40,7 @@ LIST_FILES := git ls-files --cached --others --exclude-standard
 ifndef RUNS_SUITES
 .NOTPARALLEL:
 endif
-.PHONY: handoff all configure demo test $(SUITES) test-known-bugs lint install package test-package clean
+.PHONY: handoff all configure demo test-dependencies test $(SUITES) test-known-bugs lint install package test-package clean
 
 handoff: configure
 	cmake --build $(BUILD_DIRECTORY) --target handoff
@@ -57,20 +57,25 @@ demo: handoff
 	rm -rf $(BUILD_DIRECTORY)/demo
 	examples/variant_calling/run_demo.sh $(BUILD_DIRECTORY)/demo
 
-test: all
-	@$(INSTALL_DEPENDENCIES) demo test
+# Precedes the build, so that a missing micromamba is reported at once.
+test-dependencies:
 	@packaging/install-test-servers
 	@packaging/install-miniwdl
+	@$(INSTALL_DEPENDENCIES) demo test
+
+test: test-dependencies all
 	$(MAKE) --jobs $(SUITE_JOBS) --keep-going --output-sync --no-print-directory RUNS_SUITES=1 $(SUITES)
 
 unit-suite:
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout $(UNIT_TIMEOUT_SECONDS)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
 
+# All builds share the duration files, so a run without sanitizers orders the runs with them.
 process-suite:
-	$(PYTEST) --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs tests
+	$(PYTEST) --numprocesses $(PROCESS_TEST_JOBS) --duration-file=build/$@.json \
+	  --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs tests
 
 fault-suite:
-	$(PYTEST) --numprocesses $(FAULT_TEST_JOBS) tests/faults
+	$(PYTEST) --numprocesses $(FAULT_TEST_JOBS) --duration-file=build/$@.json tests/faults
 
 # The test runs its scripts concurrently itself, each with a timeout.
 test-known-bugs: handoff
@@ -84,14 +89,15 @@ lint: all
 	$(RUFF) check .
 	$(RUFF) format --check .
 	$(LIST_FILES) | xargs grep --files-with-matches '^#!/usr/bin/env bash' | xargs shellcheck
-	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py' ':!python/handoff/wdl') tests/integration/harness.py \
-	  tests/integration/object_store.py tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
-	test ! -x $(MINIWDL_PYTHON) || $(PYTHON) -m mypy --python-executable $(MINIWDL_PYTHON) python/handoff/wdl
+	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/*.py' ':!python/handoff/wdl') tests/integration/harness.py \
+	  tests/integration/object_store.py tests/integration/slow_tests_first.py \
+	  tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
+	$(PYTHON) -m mypy --python-executable $(MINIWDL_PYTHON) python/handoff/wdl
 	$(LIST_FILES) 'examples/*.py' | xargs --max-args 1 $(PYTHON) -m mypy
 	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*') \
-	  bench/storage/measure_storage.py
-	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py bench/emulator/*.py
-	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet
+	  $$($(LIST_FILES) 'bench/storage/*.py')
+	$(PYTHON) -m mypy --config-file bench/mypy.ini $$($(LIST_FILES) '*.py' ':!tests' ':!python' ':!examples' ':!bench/storage')
+	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-22 -p $(BUILD_DIRECTORY) --quiet
 
 install: handoff
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX) --strip

@@ -4,12 +4,18 @@ import os
 import socket
 from collections.abc import Iterator
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from harness import delete_test_files
-from object_store import SKIP_REASON, Bucket, S3Server, is_installable
+from object_store import Bucket, S3Server
+from slow_tests_first import SlowTestsFirst
 
 HAS_FAILED = pytest.StashKey[bool]()
+
+
+def pytest_addoption(parser):
+    parser.addoption("--duration-file", help="Records the tests' durations, so that slow ones start early")
 
 
 def pytest_configure(config):
@@ -20,6 +26,8 @@ def pytest_configure(config):
     """
     if hasattr(config, "workerinput"):
         os.setsid()
+    if path := config.getoption("--duration-file"):
+        config.pluginmanager.register(SlowTestsFirst(Path(path)))
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -46,8 +54,6 @@ def isolate_storage() -> Iterator[None]:
 
 @pytest.fixture(scope="session")
 def minio_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Server]:
-    if not is_installable("minio"):
-        pytest.skip(SKIP_REASON)
     directory = tmp_path_factory.mktemp("minio")
     with closing(S3Server("minio", directory)) as server:
         yield server

@@ -1,14 +1,13 @@
 """A real S3 server on loopback, with dummy credentials.
 
 As a program, it serves the C++ tests: `object_store.py minio|seaweedfs DIRECTORY` prints the endpoints of the server,
-of a FaultyProxy and of one with TLS, or `skip` if the server cannot be installed. It ends with its standard input.
+of a FaultyProxy and of one with TLS. It ends with its standard input.
 """
 
 import contextlib
 import functools
 import json
 import os
-import shutil
 import subprocess
 import sys
 import uuid
@@ -22,11 +21,6 @@ SERVER_DIRECTORY = Path(os.environ.get("HANDOFF_TEST_SERVERS") or REPOSITORY / "
 PROGRAMS = {"minio": SERVER_DIRECTORY / "bin/minio", "seaweedfs": SERVER_DIRECTORY / "bin/weed"}
 ACCESS_KEY = "dummyaccess"
 SECRET_KEY = "dummysecret"
-SKIP_REASON = "MinIO and SeaweedFS are installed with micromamba, which is not on PATH"
-
-
-def is_installable(kind: str) -> bool:
-    return PROGRAMS[kind].exists() or shutil.which("micromamba") is not None
 
 
 def make_environment(endpoint: str) -> dict[str, str]:
@@ -160,9 +154,6 @@ class Bucket:
 
 
 def serve_until_end_of_input(kind: str, directory: Path) -> None:
-    if not is_installable(kind):
-        print("skip")
-        return
     with contextlib.closing(S3Server(kind, directory)) as server:
         bucket = Bucket(server, "probe")
         if kind == "minio":

@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -13,11 +12,6 @@ from test_manual import read_code_blocks, run_script
 
 PYTHON = Path(os.environ.get("HANDOFF_TEST_MINIWDL") or REPOSITORY / "build-miniwdl").absolute() / "bin/python"
 ENVIRONMENT = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}", "PYTHONPATH": str(REPOSITORY / "python")}
-
-needs_miniwdl = pytest.mark.skipif(
-    not PYTHON.exists() and (bool(os.environ.get("HANDOFF_SKIP_INSTALL")) or not shutil.which("micromamba")),
-    reason="packaging/install-miniwdl needs micromamba, and HANDOFF_SKIP_INSTALL unset",
-)
 
 ECHO_TASK = """
 task echo {
@@ -55,7 +49,6 @@ def test_missing_miniwdl_is_reported():
     assert process.returncode == 2 and b"cannot import miniwdl" in process.stderr
 
 
-@needs_miniwdl
 def test_example_of_manual(tmp_path):
     script = f'handoff-wdl() {{ "{PYTHON}" -m handoff.wdl "$@"; }}\n' + read_code_blocks("docs/wdl.md", "sh")[0]
     output = run_script(script, tmp_path, **ENVIRONMENT)
@@ -63,7 +56,6 @@ def test_example_of_manual(tmp_path):
     assert not list((tmp_path / "results").rglob("greeting.txt"))
 
 
-@needs_miniwdl
 def test_subworkflow_with_structs_and_nested_scatters(tmp_path):
     (tmp_path / "reads.txt").write_text("ACGT\n")
     (tmp_path / "library.wdl").write_text("""version 1.0
@@ -101,7 +93,6 @@ def test_subworkflow_with_structs_and_nested_scatters(tmp_path):
     }
 
 
-@needs_miniwdl
 def test_conditionals_globs_and_optional_files(tmp_path):
     text = f"""version 1.1 {ECHO_TASK}
         task split {{
@@ -135,7 +126,6 @@ def test_conditionals_globs_and_optional_files(tmp_path):
     assert outputs["main.missing"] == [None, None] and outputs["main.lines"] == ["default", "late"]
 
 
-@needs_miniwdl
 def test_values_reach_command(tmp_path):
     text = """version 1.1
         task show {
@@ -157,7 +147,6 @@ def test_values_reach_command(tmp_path):
     assert outputs == {"show.out": f"{value}\n[] 0.250000 -3 true 30000"}
 
 
-@needs_miniwdl
 def test_failed_shard_is_named_and_resume_runs_only_what_changed(tmp_path):
     text = f"""version 1.1
         task check {{
@@ -177,7 +166,6 @@ def test_failed_shard_is_named_and_resume_runs_only_what_changed(tmp_path):
     assert sorted((tmp_path / "log").read_text().split()) == ["a", "b", "bad", "c"]
 
 
-@needs_miniwdl
 @pytest.mark.parametrize(("type_name", "valid_text"), [("Int", "0"), ("Float", "0.5")])
 def test_number_with_leading_zero_fails_call(tmp_path, type_name, valid_text):
     text = f"""version 1.1
@@ -189,7 +177,6 @@ def test_number_with_leading_zero_fails_call(tmp_path, type_name, valid_text):
     assert "'0644' has a leading zero" in run_workflow(tmp_path, text, {"t.text": "0644"}, "--resume", exit_code=1)
 
 
-@needs_miniwdl
 def test_local_run_needs_gpu_device(tmp_path):
     text = "version 1.1\ntask t { command <<< >>> runtime { gpu: true } }"
     if any(any(Path("/dev").glob(pattern)) for pattern in ("nvidia[0-9]*", "dri/renderD*", "dxg")):
@@ -198,13 +185,11 @@ def test_local_run_needs_gpu_device(tmp_path):
         assert "call t has gpu=true, and this machine has no" in run_workflow(tmp_path, text, exit_code=2)
 
 
-@needs_miniwdl
 def test_missing_required_output_fails_call(tmp_path):
     text = 'version 1.1\ntask t { command <<< touch a >>> output { Array[File] out = ["a", "b"] } }'
     assert "call t: output out: path='b' is not an existing file" in run_workflow(tmp_path, text, exit_code=1)
 
 
-@needs_miniwdl
 @pytest.mark.parametrize(
     ("body", "runtime", "inputs", "expected_error"),
     [

@@ -22,7 +22,6 @@ class ServerProcess {
     std::array<char, 1024> line = {};
     const FileDescriptor output = get_value(open_file(fifo, O_RDONLY));
     for (size_t size = 0; ::read(output.get(), &line[size], 1) == 1 && line[size] != '\n';) ++size;
-    if (std::string_view(line.data()) == "skip\n") return;
     std::istringstream(line.data()) >> endpoints.bucket >> endpoints.direct_url >> endpoints.proxy_url >>
         endpoints.tls_url;
     HANDOFF_CHECK(!endpoints.tls_url.empty(), "{} has not started", kind);
@@ -60,7 +59,6 @@ void StorageFixture::SetUp() {
   url_ = "file://" + (directory_ / "storage/").native();
   if (is_s3()) {
     server_ = get_server(GetParam());
-    if (server_.bucket.empty()) GTEST_SKIP() << "the S3 servers are installed with micromamba, which is not on PATH";
     config_.default_bucket = {.endpoint = server_.direct_url, .credentials = {"dummyaccess", "dummysecret"}};
     url_ = fmt::format("s3://{}/{}/", server_.bucket, generate_random_hex(8));
   }
