@@ -12,6 +12,9 @@
 
 namespace handoff {
 
+// Where a task sees its sandbox if it has a mount namespace or a container. Its working directory is work/ in there.
+inline constexpr char kConstantSandboxPath[] = "/var/opt/handoff-task";
+
 // Counts the outputs that the command writes, which excludes kept logs.
 inline int count_declared_outputs(const pb::TaskSpec& spec) {
   return spec.output_names_size() - (spec.keep_logs() ? 2 : 0);

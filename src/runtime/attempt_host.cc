@@ -67,6 +67,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
               {.on_invalidated = [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
                .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); },
                .claim_unreserved = std::bind_front(&AttemptHost::claim_unreserved_disk, this)}),
+      constant_paths_(worker_directory / "jobs" / "probe"),
       pool_(store, kIdleSandboxesPerCpu * config.cpus, allows_unreserved_copies_),
       undeletable_directories_(worker_directory),
       temporary_directories_(worker_directory, config.incarnation),
@@ -131,6 +132,8 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
     return launcher_.list_processes(handle).contains(process);
   };
   sandbox->assign = std::move(effect.assign);
+  sandbox->has_constant_path = constant_paths_.is_available() && !sandbox->get_spec().has_import_source() &&
+                               allows_constant_path(*sandbox->assign);
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
   replicas_.get_page_cache().record_event(PageCache::Event::kPinned, sandbox->inputs);
@@ -149,10 +152,10 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   std::optional<ObjectId> failed_input;
   absl::Status status = run_until_killed(sandbox, [&] { return build_sandbox(sandbox, pool_, stager_, failed_input); });
   if (status.ok()) status = temporary_directories_.create_directory(sandbox);
-  if (status.ok() && sandbox.staged.overlay) {
-    status = sandbox.staged.overlay->mount_layers();
+  if (status.ok()) {
+    status = mount_sandbox(sandbox, constant_paths_);
     // After a failed writeback, Linux refuses a volatile overlay until a sync of the file system has reported it.
-    if (!status.ok())
+    if (!status.ok() && sandbox.staged.overlay)
       asio::post(loop_.sync_pool, [this, now_us = get_time_us()] { disturbance_check_.sync_file_system(now_us); });
   }
   if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id, sandbox.staged_bytes});
@@ -407,13 +410,14 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success([this, sandbox, start_us = get_time_us()] {
     sandbox->staged.files.clear();
+    if (sandbox->staged.overlay) sandbox->task_namespace.reset();
     sandbox->staged.overlay.reset();
     sandbox->put_views.clear();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
       HANDOFF_RETURN_IF_ERROR(undeletable_directories_.remove_or_move(sandbox->path, start_us, [&] {
         return pool_.release_sandbox(sandbox->assign->id().job(), sandbox->staged.method, sandbox->path,
-                                     sandbox->may_reuse_directory);
+                                     sandbox->may_reuse_directory, std::move(sandbox->task_namespace));
       }));
     }
     stager_.get_linker().release_links(sandbox->links);

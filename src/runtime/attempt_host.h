@@ -81,6 +81,7 @@ class AttemptHost {
   WriteWatcher write_watcher_;
   std::map<SandboxId, Attempt> attempts_;
   std::weak_ptr<Sandbox> last_started_sandbox_;
+  ConstantPaths constant_paths_;
   SandboxPool pool_;
   UndeletableDirectories undeletable_directories_;
   const TemporaryDirectories temporary_directories_;

@@ -28,7 +28,8 @@ class DiskMeter {
   // Counts the regular files outside the subdirectory `excluded_name` of `root`.
   DiskMeter(std::string root, const std::string& excluded_name, ExemptBytesFinder find_exempt_bytes);
 
-  // Notes which files of the tree the processes have open, including deleted ones. Later updates measure those.
+  // Notes which files of the tree the processes have open, including deleted ones and those that they have
+  // opened through kConstantSandboxPath. Later updates measure those.
   void find_open_files(const ProcessSet& processes);
 
   // Does a bounded amount of work.

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/file.h"
-#include "runtime/file_view.h"
+#include "runtime/task_namespace.h"
 
 namespace handoff::worker {
 
@@ -48,13 +48,8 @@ class Overlay {
   // Adds a file with a redirect, and returns the path at which the caller must create its bytes.
   std::string add_file(const std::string& path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns);
 
-  // The mount lasts until this object and the processes in its namespace are gone.
-  absl::Status mount_layers();
-
-  // A process sees the overlay after passing each of these to setns(2).
-  std::vector<int> list_namespace_descriptors() const;
-  // As FileView::resolve_path, for the attempt's processes.
-  absl::StatusOr<std::string> resolve_path(const std::string& path) const { return view_.resolve_path(path); }
+  // Returns the namespace that has the overlay. It is unmounted once this object and that namespace are gone.
+  absl::StatusOr<std::unique_ptr<TaskNamespace>> mount_layers(bool has_constant_path);
 
   // Returns an error if any writeback on the sandbox's file system has failed since the mount. No I/O.
   absl::Status check_writeback() const;
@@ -63,13 +58,9 @@ class Overlay {
   static bool has_overlay_attributes(const std::string& path);
 
  private:
-  class Mounter;
-
   const OverlayKind& kind_;
   const std::string sandbox_path_;
   std::vector<Entry> entries_;
-  FileDescriptor user_namespace_;
-  FileView view_;
   FileDescriptor working_directory_;
 };
 

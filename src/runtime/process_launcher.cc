@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -100,6 +101,13 @@ bool wait_for_leader(pid_t leader, const ProcessHandle& handle, siginfo_t& infor
 bool is_zombie_child(pid_t process) {
   siginfo_t information{};
   return ::waitid(P_PID, process, &information, WEXITED | WNOHANG | WNOWAIT) == 0 && information.si_pid != 0;
+}
+
+bool is_in_mount_namespace(pid_t process, int namespace_descriptor) {
+  struct stat actual;
+  struct stat expected;
+  return ::stat(fmt::format("/proc/{}/ns/mnt", process).c_str(), &actual) == 0 &&
+         ::fstat(namespace_descriptor, &expected) == 0 && actual.st_ino == expected.st_ino;
 }
 
 TimeUs to_time_us(const timeval& time) { return time.tv_sec * kSecond + time.tv_usec; }
@@ -315,6 +323,9 @@ ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
   std::vector<std::string> paths = {read_working_directory(orphan) + "/"};
   for (OpenFile& file : list_open_files(orphan)) paths.push_back(std::move(file.target));
   return find_run([&](const Run& other) {
+    // Such runs may all have the same working directory.
+    if (const std::vector<int>& descriptors = other.command->namespace_descriptors; !descriptors.empty())
+      return is_in_mount_namespace(orphan, descriptors.back());
     const std::string prefix = other.command->working_directory + "/";
     return std::ranges::any_of(paths, [&](const std::string& path) { return path.starts_with(prefix); });
   });

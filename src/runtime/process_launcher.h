@@ -31,7 +31,7 @@ struct Command {
   std::string stdout_path;
   std::string stderr_path;
   std::optional<std::array<int, 2>> log_descriptors;  // Stdout and stderr, instead of those files.
-  std::vector<int> namespace_descriptors;             // Entered in order, with setns(2).
+  std::vector<int> namespace_descriptors;             // Entered in order, with setns(2). The mount namespace is last.
 };
 
 struct ProcessExit {
@@ -86,8 +86,9 @@ class ProcessLauncher {
   ProcessExit run_command(const Command& command, ProcessHandle& handle,
                           const std::function<void()>& wait_for_background);
 
-  // Lists the processes of a run: its first one, even after its exit, the orphans that have its tag, its session, or a
-  // directory or an open file below its working directory, and their descendants. Does not scan /proc.
+  // Lists the processes of a run: its first one, even after its exit, the orphans that have its tag, its session, its
+  // mount namespace, or a directory or an open file below its working directory, and their descendants. Does not scan
+  // /proc.
   ProcessSet list_processes(const ProcessHandle& handle);
   std::vector<pid_t> list_orphans(const ProcessHandle& handle) { return collect_orphans_of(&handle).members; }
 

@@ -108,11 +108,8 @@ absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const Pending
                                            const DiskClaim& claim_disk) {
   const ObjectId id = sandbox.get_output_id(output.index);
   std::string path = output.path;
-  // Inputs, which the output may be or link to, exist only in the attempt's view of the sandbox.
-  LinkResolver resolve_path = reject_process_links;
+  const LinkResolver resolve_path = std::bind_front(&Sandbox::resolve_path, &sandbox);
   if (!output.is_movable) {
-    if (sandbox.staged.overlay) resolve_path = std::bind_front(&Overlay::resolve_path, sandbox.staged.overlay.get());
-    if (sandbox.get_spec().has_wrapper()) resolve_path = std::bind_front(reject_container_links, std::cref(sandbox));
     HANDOFF_ASSIGN_OR_RETURN(path, resolve_path(path));
   }
   struct stat status = output.status;
@@ -163,13 +160,36 @@ ObjectId Sandbox::get_output_id(uint32_t index) const {
   return {assign->id().job(), assign->first_output_object() + index, assign->id().attempt()};
 }
 
+absl::StatusOr<std::string> Sandbox::resolve_path(const std::string& own_path) const {
+  if (task_namespace) return task_namespace->get_view().resolve_path(own_path);
+  return get_spec().has_wrapper() ? reject_container_links(*this, own_path) : reject_process_links(own_path);
+}
+
+bool allows_constant_path(const pb::Assign& assign) {
+  // A script may hide a program that fails in a namespace. With the default `retries`, the last attempt then succeeds.
+  constexpr uint32_t kFirstAttemptWithoutNamespace = 3;
+  return !needs_host_namespaces(assign.spec()) &&
+         !(assign.follows_failure() && assign.id().attempt() >= kFirstAttemptWithoutNamespace);
+}
+
+absl::Status mount_sandbox(Sandbox& sandbox, ConstantPaths& constant_paths) {
+  if (sandbox.staged.overlay) {
+    HANDOFF_ASSIGN_OR_RETURN(sandbox.task_namespace, sandbox.staged.overlay->mount_layers(sandbox.has_constant_path));
+  } else if (sandbox.has_constant_path) {
+    return constant_paths.renew_namespace(sandbox.path, sandbox.task_namespace);
+  } else {
+    sandbox.task_namespace.reset();
+  }
+  return absl::OkStatus();
+}
+
 absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& stager,
                            std::optional<ObjectId>& failed_input) {
   const pb::TaskSpec& spec = sandbox.get_spec();
   sandbox.staged.method = stager.choose_method(*sandbox.assign, sandbox.reservation);
   const InputLayout layout = make_input_layout(*sandbox.assign, sandbox.staged.method);
-  HANDOFF_RETURN_IF_ERROR(
-      pool.acquire_sandbox(sandbox.assign->id().job(), sandbox.staged.method, layout, sandbox.path));
+  HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), sandbox.staged.method, layout, sandbox.path,
+                                               &sandbox.task_namespace));
   for (int index = 0; index < sandbox.get_declared_output_count(); ++index) {
     const std::string& name = spec.output_names(index);
     if (const size_t end = name.rfind('/'); end != std::string::npos) {

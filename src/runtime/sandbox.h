@@ -31,6 +31,13 @@ struct Sandbox {
   int get_declared_output_count() const { return count_declared_outputs(get_spec()); }
 
   std::string get_working_directory() const { return path + "/work"; }
+  // Returns the path that the task has for `own_path`, which is below `path`.
+  std::string get_task_path(const std::string& own_path) const {
+    return has_constant_path ? kConstantSandboxPath + own_path.substr(path.size()) : own_path;
+  }
+  // Follows the symbolic links of an absolute path as the task would, and returns a path with which the worker reaches
+  // the same file. `own_path` may also be below an earlier result.
+  absl::StatusOr<std::string> resolve_path(const std::string& own_path) const;
   std::string get_stdout_path() const { return path + "/stdout"; }
   std::string get_stderr_path() const { return path + "/stderr"; }
   // Holds the lists. A wrapper may start a container that has only the working directory.
@@ -44,9 +51,11 @@ struct Sandbox {
   SandboxId id = 0;
   std::shared_ptr<const pb::Assign> assign;
   std::vector<ObjectId> inputs;
-  std::string path;                       // Empty until the pool has provided it.
-  std::string short_temporary_directory;  // See TemporaryDirectories.
-  std::string program_directory;          // Likewise: a path of DIRECTORY/bin that PATH can hold.
+  std::string path;                               // Empty until the pool has provided it.
+  std::string short_temporary_directory;          // See TemporaryDirectories.
+  std::string program_directory;                  // Likewise: a path of DIRECTORY/bin that PATH can hold.
+  bool has_constant_path = false;                 // The task sees `path` at kConstantSandboxPath.
+  std::unique_ptr<TaskNamespace> task_namespace;  // Null: the command starts in the worker's namespaces.
   bool may_reuse_directory = false;
   bool has_worker_mounts = false;  // The reaper inside the wrapper has seen the same files at absolute paths.
   const TimeUs created_at_us = get_time_us();
@@ -77,6 +86,12 @@ struct SandboxUsage {
 // `failed_input` receives its id.
 absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& stager,
                            std::optional<ObjectId>& failed_input);
+
+// Whether the attempt is to have the constant path if the worker can provide it.
+bool allows_constant_path(const pb::Assign& assign);
+
+// Sets `sandbox.task_namespace`. To be called last, because no directory may change below a mounted overlay.
+absl::Status mount_sandbox(Sandbox& sandbox, ConstantPaths& constant_paths);
 
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives
 // the new replicas, also after an error. An output that is absent, has an unsupported type, or whose PutSource has

@@ -80,10 +80,10 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, con
   for (const std::string& assignment : spec.environment()) add_variable(environment, assignment);
   environment["PATH"].insert(0, sandbox.program_directory + ":");
   environment[kJavaOptionsVariable] = format_java_options(environment["TMPDIR"], environment[kJavaOptionsVariable]);
-  environment["PWD"] = sandbox.get_working_directory();
+  environment["PWD"] = sandbox.get_task_path(sandbox.get_working_directory());
   for (auto& [name, value] : list_task_variables(spec, sandbox.assign->id())) environment[name] = std::move(value);
-  environment["HANDOFF_INPUTS"] = sandbox.get_input_list_path();
-  environment["HANDOFF_OUTPUTS"] = sandbox.get_output_list_path();
+  environment["HANDOFF_INPUTS"] = sandbox.get_task_path(sandbox.get_input_list_path());
+  environment["HANDOFF_OUTPUTS"] = sandbox.get_task_path(sandbox.get_output_list_path());
   environment["HANDOFF_WORKER"] = worker_name_;
   environment[kPutSocketVariable] = put_socket_path_;
   environment[kPutDirectoryVariable] = sandbox.path;
@@ -97,10 +97,10 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   const std::string program = spec.arguments().empty() ? "" : spec.arguments(0);
   Environment environment = make_environment(sandbox, unit_variables);
   Command command{.program_paths = list_program_paths(program, environment["PATH"]),
-                  .working_directory = sandbox.get_working_directory(),
+                  .working_directory = environment["PWD"],
                   .stdout_path = sandbox.get_stdout_path(),
                   .stderr_path = sandbox.get_stderr_path()};
-  if (sandbox.staged.overlay) command.namespace_descriptors = sandbox.staged.overlay->list_namespace_descriptors();
+  if (sandbox.task_namespace) command.namespace_descriptors = sandbox.task_namespace->list_descriptors();
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
   WrappedCommand wrapped_command(sandbox);
   if (const absl::Status status = wrapped_command.insert_reaper(environment, command.arguments); !status.ok()) {

@@ -19,13 +19,13 @@ constexpr size_t kMaxPathBytes = 52;
 }  // namespace
 
 std::string get_real_temporary_directory(const Sandbox& sandbox) {
-  return fmt::format("{}/.tmp{}", sandbox.get_working_directory(), sandbox.id);
+  return fmt::format("{}/.tmp{}", sandbox.get_working_directory(), sandbox.has_constant_path ? 0 : sandbox.id);
 }
 
 std::string choose_temporary_directory(const Sandbox& sandbox) {
   static constexpr auto kPrograms =
       std::to_array<std::string_view>({"apptainer", "bwrap", "docker", "podman", "singularity"});
-  return names_program(sandbox.get_spec(), kPrograms) ? get_real_temporary_directory(sandbox)
+  return names_program(sandbox.get_spec(), kPrograms) ? sandbox.get_task_path(get_real_temporary_directory(sandbox))
                                                       : sandbox.short_temporary_directory;
 }
 
@@ -53,6 +53,7 @@ absl::Status TemporaryDirectories::create_directory(Sandbox& sandbox) const {
   if (std::rename((sandbox.path + "/tmp").c_str(), path.c_str()) != 0 && ::mkdir(path.c_str(), S_IRWXU) != 0) {
     return make_errno_status(errno, "cannot create " + path);
   }
+  path = sandbox.get_task_path(path);
   if (path.size() > kMaxPathBytes && ensure_link()) path.replace(0, jobs_directory_.size(), link_path_);
   const bool has_colon = jobs_directory_.find(':') != std::string::npos;
   sandbox.program_directory = has_colon && ensure_link()

@@ -18,8 +18,8 @@ constexpr size_t kMaxListedCount = 10;
 void add_matches(const Sandbox& sandbox, const std::string& directory, std::string_view pattern,
                  const std::set<std::string>& declared, std::set<std::string>* matches) {
   std::string listed_path = sandbox.get_working_directory() + "/out/" + directory;
-  // A directory that the task has moved or linked from its inputs has its entries only in the overlay.
-  if (sandbox.staged.overlay) listed_path = sandbox.staged.overlay->resolve_path(listed_path).value_or(listed_path);
+  // A directory that the task has moved or linked from its inputs has its entries only in the task's view.
+  listed_path = sandbox.resolve_path(listed_path).value_or(listed_path);
   const size_t slash = pattern.find('/');
   const std::string component(pattern.substr(0, slash));
   for (const std::string& name : list_directory(listed_path).value_or(std::vector<std::string>())) {

@@ -1,0 +1,185 @@
+#include "runtime/task_namespace.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "base/file_time.h"
+#include "base/log.h"
+#include "protocol/task_spec.h"
+
+// The alias of clone(2) that sanitizers do not mistake for a fork.
+extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
+
+namespace handoff::worker {
+namespace {
+
+constexpr size_t kChildStackBytes = 64 << 10;
+constexpr char kMountTablePath[] = "/proc/self/mounts";
+constexpr char kParentPath[] = "/var/opt";
+static_assert(std::string_view(kConstantSandboxPath).starts_with(kParentPath));
+
+// An entry of kParentPath on the machine.
+struct ParentEntry {
+  std::string name;
+  std::string path;
+  std::string link_target;  // Empty unless it is a symbolic link.
+  bool is_directory = false;
+};
+
+absl::StatusOr<std::vector<ParentEntry>> list_parent_entries() {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(kParentPath));
+  std::vector<ParentEntry> entries;
+  for (const std::string& name : names) {
+    const std::string path = fmt::format("{}/{}", kParentPath, name);
+    if (path == kConstantSandboxPath) return absl::AlreadyExistsError(path + " exists, and must not be hidden");
+    std::error_code error;
+    entries.push_back(
+        {name, path, std::filesystem::read_symlink(path, error), std::filesystem::is_directory(path, error)});
+  }
+  return entries;
+}
+
+bool bind_tree(NamespaceProcess& process, const char* source, const char* target) {
+  return process.call_kernel(target, SYS_mount, source, target, nullptr, long{MS_BIND | MS_REC}, nullptr);
+}
+
+// The working directory of `process` must be the covered kParentPath.
+bool restore_entry(NamespaceProcess& process, const ParentEntry& entry) {
+  const char* path = entry.path.c_str();
+  if (!entry.link_target.empty())
+    return process.call_kernel(path, SYS_symlinkat, entry.link_target.c_str(), AT_FDCWD, path);
+  return (entry.is_directory ? process.call_kernel(path, SYS_mkdirat, AT_FDCWD, path, 0755)
+                             : process.write_text(path, "", 0644)) &&
+         bind_tree(process, entry.name.c_str(), path);
+}
+
+// A worker cannot create the mount point in kParentPath. So a tmpfs covers that directory, and shows its entries again.
+// The tmpfs is read-only, because a file that a task created there would be lost.
+bool mount_constant_path(NamespaceProcess& process, const std::vector<ParentEntry>& entries, const char* sandbox_path) {
+  return process.call_kernel(kParentPath, SYS_chdir, kParentPath) &&
+         process.call_kernel("mount tmpfs", SYS_mount, "handoff", kParentPath, "tmpfs", 0L, "mode=0755") &&
+         std::ranges::all_of(entries, [&](const ParentEntry& entry) { return restore_entry(process, entry); }) &&
+         process.call_kernel(kConstantSandboxPath, SYS_mkdirat, AT_FDCWD, +kConstantSandboxPath, 0755) &&
+         process.call_kernel("remount tmpfs", SYS_mount, nullptr, kParentPath, nullptr,
+                             long{MS_REMOUNT | MS_BIND | MS_RDONLY}, nullptr) &&
+         bind_tree(process, sandbox_path, kConstantSandboxPath);
+}
+
+// Each call consumes the event. An error counts as a change.
+bool poll_mount_table(const FileDescriptor& mount_table) {
+  pollfd request{mount_table.get(), POLLPRI, 0};
+  return !mount_table.is_open() || ::poll(&request, 1, 0) != 0;
+}
+
+}  // namespace
+
+bool NamespaceProcess::open_path(const char* path, int flags, FileDescriptor& descriptor) {
+  if (!call_kernel(path, SYS_openat, AT_FDCWD, path, flags | O_CLOEXEC)) return false;
+  descriptor.reset(result_);
+  return true;
+}
+
+bool NamespaceProcess::write_text(const char* path, std::string_view text, mode_t mode) {
+  if (!call_kernel(path, SYS_openat, AT_FDCWD, path, O_WRONLY | O_CLOEXEC | (mode != 0 ? O_CREAT : 0), mode))
+    return false;
+  const int file = result_;
+  const bool is_written = call_kernel(path, SYS_write, file, text.data(), text.size()) && result_ == std::ssize(text);
+  ::syscall(SYS_close, file);
+  return is_written;
+}
+
+absl::StatusOr<std::unique_ptr<TaskNamespace>> TaskNamespace::create(const Options& options) {
+  absl::StatusOr<std::vector<ParentEntry>> entries = std::vector<ParentEntry>();
+  if (options.has_constant_path) entries = list_parent_entries();
+  if (!entries.ok()) return absl::UnavailableError(entries.status().message());
+  const std::string user_map = fmt::format("{0} {0} 1", ::geteuid());
+  const std::string group_map = fmt::format("{0} {0} 1", ::getegid());
+  auto result = std::make_unique<TaskNamespace>();
+  NamespaceProcess process;
+  const auto map_user = [&] {
+    return process.write_text("/proc/self/setgroups", "deny") && process.write_text("/proc/self/uid_map", user_map) &&
+           process.write_text("/proc/self/gid_map", group_map) &&
+           process.open_path("/proc/self/ns/user", O_RDONLY, result->user_namespace_);
+  };
+  auto set_up_namespace = [&] {
+    // The machine's later mounts, such as those of an automounter, still reach the task.
+    return (!options.has_user_namespace || map_user()) &&
+           process.call_kernel("mount --make-rslave /", SYS_mount, nullptr, "/", nullptr, long{MS_REC | MS_SLAVE},
+                               nullptr) &&
+           (!options.mount_inputs || options.mount_inputs(process)) &&
+           (!options.has_constant_path || mount_constant_path(process, *entries, options.sandbox_path.c_str())) &&
+           process.open_path("/proc/self/ns/mnt", O_RDONLY, result->view_.mount_namespace) &&
+           process.open_path("/", O_PATH, result->view_.root_directory) &&
+           (options.mount_inputs || process.open_path(kMountTablePath, O_RDONLY, result->mount_table_));
+  };
+  // A process with threads cannot enter a user namespace, so a child does the work.
+  const auto stack = std::make_unique_for_overwrite<std::byte[]>(kChildStackBytes);
+  const pid_t child =
+      __clone([](void* function) { return (*static_cast<decltype(set_up_namespace)*>(function))() ? 0 : 1; },
+              stack.get() + kChildStackBytes,
+              CLONE_VM | CLONE_VFORK | CLONE_FILES | CLONE_NEWNS | (options.has_user_namespace ? CLONE_NEWUSER : 0),
+              &set_up_namespace);
+  int wait_status = 0;
+  if (child < 0) {
+    process.error_number_ = errno;
+  } else if (TEMP_FAILURE_RETRY(::waitpid(child, &wait_status, __WALL)) == child && wait_status == 0) {
+    return result;
+  }
+  // ENOSPC would stand for a limit on namespaces here, and not for a full disk.
+  return absl::UnavailableError(make_errno_status(process.error_number_, process.step_).message());
+}
+
+std::vector<int> TaskNamespace::list_descriptors() const {
+  if (!user_namespace_.is_open()) return {view_.mount_namespace.get()};
+  return {user_namespace_.get(), view_.mount_namespace.get()};
+}
+
+bool TaskNamespace::take_mount_change() { return poll_mount_table(mount_table_); }
+
+ConstantPaths::ConstantPaths(const std::string& scratch_path)
+    : mount_table_(::open(kMountTablePath, O_RDONLY | O_CLOEXEC)) {
+  absl::Status status;
+  for (const bool has_user_namespace : {false, true}) {
+    // In a user namespace, root would lose its access to the files of other users.
+    if (has_user_namespace && ::geteuid() == 0) break;
+    status = make_directories(scratch_path);
+    if (status.ok()) status = TaskNamespace::create({scratch_path, has_user_namespace, true}).status();
+    remove_recursively(scratch_path).IgnoreError();
+    if (!status.ok()) continue;
+    has_user_namespace_ = has_user_namespace;
+    log_info("tasks run in {}/work", kConstantSandboxPath);
+    return;
+  }
+  log_info("the working directory differs between attempts, because no mount namespace is available: {}",
+           get_message(status));
+}
+
+uint64_t ConstantPaths::read_machine_version() {
+  const std::lock_guard lock(mutex_);
+  struct stat status {};
+  ::stat(kParentPath, &status);
+  const int64_t modified_at_ns = get_modification_time(status);
+  if (poll_mount_table(mount_table_) || modified_at_ns != parent_modified_at_ns_) ++machine_version_;
+  parent_modified_at_ns_ = modified_at_ns;
+  return machine_version_;
+}
+
+absl::Status ConstantPaths::renew_namespace(const std::string& sandbox_path,
+                                            std::unique_ptr<TaskNamespace>& task_namespace) {
+  const uint64_t machine_version = read_machine_version();
+  if (task_namespace && task_namespace->machine_version_ == machine_version) return absl::OkStatus();
+  task_namespace.reset();
+  auto created = TaskNamespace::create({sandbox_path, has_user_namespace_.value_or(false), true});
+  if (!created.ok()) return add_context(created.status(), "cannot mount the sandbox");
+  task_namespace = *std::move(created);
+  task_namespace->machine_version_ = machine_version;
+  return absl::OkStatus();
+}
+
+}  // namespace handoff::worker

@@ -1,0 +1,122 @@
+"""Where the worker can create a mount namespace, every attempt has the same working directory."""
+
+import os
+import subprocess
+
+import pytest
+from harness import make_wait_command, read_tree, wait_until
+from test_inputs import LAUNCHERS, make_task
+
+DIRECTORY = "/var/opt/handoff-task/work"
+LARGE_SOURCE = {"name": "large", "command": "head -c 2MB /dev/urandom > out/x", "outputs": ["x"]}
+SAM = "@SQ\tSN:1\tLN:8\nread\t0\t1\t1\t60\t4M\t*\t0\t0\tACGT\tIIII\n"
+
+
+def start_worker(cluster, name="worker", launcher=(), cpus=2):
+    if subprocess.run([*launcher, "unshare", "--map-current-user", "--mount", "true"]).returncode != 0:
+        pytest.skip("this machine has no user namespaces")
+    cluster.launchers[name] = list(launcher)
+    return cluster.start_worker(name=name, cpus=cpus)
+
+
+def run_tasks(cluster, tasks, results):
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    return {path.removesuffix("/x"): text.strip() for path, text in read_tree(results).items()}
+
+
+def test_cram_file_is_the_same_on_another_worker(start_cluster, tmp_path):
+    (tmp_path / "reads.sam").write_text(SAM)
+    (tmp_path / "ref.fa").write_text(">1\nACGTACGT\n")
+    files = {"files": {name: str(tmp_path / name) for name in ("reads.sam", "ref.fa")}}
+    command = 'samtools sort -T "$TMPDIR/sort" -O cram --reference in/files/ref.fa -o out/x in/files/reads.sam'
+    cluster = start_cluster(worker_count=0)
+    for mode, inputs in ("default", ["files/*"]), ("user", ["files/*", "large/x"]):
+        start_worker(cluster, mode, LAUNCHERS[mode])
+        job = cluster.write_job([files, LARGE_SOURCE, make_task("t", command, inputs)])
+        cluster.run("run", job, "--results", tmp_path / mode)
+        cluster.run("worker", "drain", mode, "--wait")
+    assert (tmp_path / "default/t/x").read_bytes() == (tmp_path / "user/t/x").read_bytes()
+
+
+@pytest.mark.parametrize("mode", ["default", "user"])
+def test_paths_are_constant_and_private(start_cluster, results, mode):
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster, launcher=LAUNCHERS[mode])
+    command = """
+        [ -z "$(ls -A out)$(ls -A "$TMPDIR")" ]; [ "$(stat -c %a "$TMPDIR")" = 700 ]; grep -q out/x "$HANDOFF_OUTPUTS"
+        echo "$(env pwd -P) $PWD $TMPDIR $HANDOFF_TASK_NAME" > "$TMPDIR/f"; ln "$TMPDIR/f" f
+    """
+    endings = {"move": "mv f out/x", "link": 'ln -s "$PWD/f" out/x', "put": 'handoff put x "$PWD/f"'}
+    tasks = [
+        make_task(f"{name}-{index}", command + ending, ["large/x"] if index == 0 else [])
+        for index in range(8)
+        for name, ending in endings.items()
+    ]
+    assert run_tasks(cluster, [LARGE_SOURCE, *tasks], results) == {
+        task["name"]: f"{DIRECTORY} {DIRECTORY} {DIRECTORY}/.tmp0 {task['name']}" for task in tasks
+    }
+
+
+def test_tasks_that_may_need_the_workers_namespaces_have_the_real_path(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    worker = start_worker(cluster)
+    tasks = [
+        make_task("wrapper", "pwd > out/x", [], wrapper=["env"]),
+        make_task("copies", "pwd > out/x", [], copy_inputs=True),
+        make_task("daemon", "pwd > out/x  # docker", []),
+        make_task("second-attempt", "pwd > out/x; ((HANDOFF_ATTEMPT == 2))", [], retries=2),
+        make_task("third-attempt", "pwd > out/x; ((HANDOFF_ATTEMPT == 3))", [], retries=2),
+    ]
+    outputs = run_tasks(cluster, tasks, results)
+    assert outputs.pop("second-attempt") == DIRECTORY
+    assert len(outputs) == 4 and all(path.startswith(f"{worker.directory}/jobs/") for path in outputs.values())
+
+
+def test_worker_without_namespaces_uses_the_real_path(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker"] = LAUNCHERS["user_without_namespaces"]
+    worker = cluster.start_worker(name="worker")
+    assert run_tasks(cluster, [make_task("t", "pwd > out/x", [])], results)["t"].startswith(f"{worker.directory}/jobs/")
+
+
+def test_reused_namespace_shows_what_the_worker_sees(start_cluster, tmp_path, results):
+    """The worker has a private /var/opt, and its mounts do not propagate."""
+    (parent := tmp_path / "opt/data").mkdir(parents=True)
+    (parent / "f").write_text("directory\n")
+    (tmp_path / "opt/file").write_text("file\n")
+    (tmp_path / "opt/link").symlink_to("data/f")
+    (mount_point := tmp_path / "mount").mkdir()
+    script = f'mount --bind {tmp_path}/opt /var/opt && exec "$@"'
+    cluster = start_cluster(worker_count=0)
+    worker = start_worker(cluster, launcher=["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"], cpus=1)
+    enter = ["nsenter", f"--target={worker.process.pid}", "--user", "--mount", "--preserve-credentials"]
+    changes = [
+        ["sh", "-c", f"echo new > {tmp_path}/opt/new"],
+        [*enter, "mount", "--bind", parent, mount_point],
+    ]
+    # A task that is already prepared has the mounts of that moment.
+    idle_steps = ["true"] * 4
+    steps = [
+        "cat /var/opt/{data/f,file,link} > out/x",
+        f"mount -t tmpfs task {tmp_path}/opt/data",
+        *[f"cat {parent}/f > out/x"] * 4,
+        f"touch {tmp_path}/0.ready; {make_wait_command(tmp_path / '0.changed')}",
+        *idle_steps,
+        "cat /var/opt/new > out/x",
+        f"touch {tmp_path}/1.ready; {make_wait_command(tmp_path / '1.changed')}",
+        *idle_steps,
+        f"cat {mount_point}/f > out/x",
+    ]
+    tasks = [
+        make_task(f"t{index:02}", f'[ "$PWD" = {DIRECTORY} ]; touch out/x; {step}', [f"t{index - 1:02}/x"][:index])
+        for index, step in enumerate(steps)
+    ]
+    job_id = cluster.submit(tasks)
+    for index, change in enumerate(changes):
+        wait_until((tmp_path / f"{index}.ready").exists)
+        subprocess.run(change, check=True)
+        (tmp_path / f"{index}.changed").touch()
+    cluster.run("collect", job_id, "--results", results)
+    lines = "".join(text for _, text in sorted(read_tree(results).items())).split()
+    assert lines == ["directory", "file", "directory", *["directory"] * 4, "new", "directory"]
+    assert sorted(os.listdir(tmp_path / "opt")) == ["data", "file", "link", "new"]
