@@ -128,6 +128,7 @@ describes the present.
 | [fault-tests](fault-tests.md) | What the fault tests found |
 | [fault-runs](fault-runs.md) | The checker's runs on real machines, and the soak tests |
 | [fresh-install](fresh-install.md) | A fresh Debian, the systemd units, and the files of earlier releases |
+| [ci-duration](ci-duration.md) | Shortening CI, and which tests TSan runs |
 | [intermittent-tests](intermittent-tests.md) | Failures in repeated runs on a busy machine, and the time and disk space of CI |
 | [code-review](code-review.md) | A model's review of the worker, the journal and the job compiler |
 | [code-review-scheduler](code-review-scheduler.md) | A model's review of the scheduler, the server, the dashboard and the clients |
