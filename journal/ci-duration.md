@@ -22,7 +22,7 @@ of 40 to 150. The new total is a prediction from them, not a measurement.
 | The process suite has 20 processes instead of 11, and the fault suite 13 instead of 17 | Predicted: 45% of the process suite's time |
 | Tests that took 15 s or more in the last run start in the first half | Up to one slow test per suite, which takes 73 s under TSan. The first run in a checkout has no durations |
 | The two slowest sweeps and the group's 40 seeds are split, and the simulations have 20 shards instead of 7 | The longest shard takes 34 s instead of 76 s. ASan runs every timing again, and the unit tests' timeout is 900 s again |
-| clang-tidy 22, which does not search system headers | 12 s instead of 41 s of CPU time for `tests/unit/scheduler/storage_test.cc`. Six of its 19 new checks flag idioms and are off |
+| clang-tidy 22, which does not search system headers | 12 s instead of 41 s of CPU time for `tests/unit/scheduler/storage_test.cc`. All 572 files take 65 CPU minutes. Six of its 19 new checks flag idioms and are off |
 | The open bugs run while the sanitizer builds and the lint finish | Up to their whole time, with an empty compiler cache |
 
 ## Rejected

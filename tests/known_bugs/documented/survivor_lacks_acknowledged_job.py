@@ -9,15 +9,22 @@ import time
 from scenario import IS_CONTROL, Group, make_task, run_scenario, wait_until
 
 
+def wait_for_equal_journals(cluster):
+    wait_until(lambda: len({row["journal_position"] for row in cluster.get_json("schedulers")}) == 1)
+
+
 def show_bug(cluster):
     group = Group(cluster)
     group.start_members()
     leader, follower, survivor = group.wait_for_all_members()
+    # If the survivor had no record, three empty journals would start a generation without a confirmation.
+    cluster.submit([make_task("earlier", "touch out/x")])
+    wait_for_equal_journals(cluster)
     if not IS_CONTROL:
         group.processes[survivor].send_signal(signal.SIGSTOP)
     job_id = cluster.submit([make_task("task", "touch out/x")])
     if IS_CONTROL:
-        wait_until(lambda: len({row["journal_position"] for row in cluster.get_json("schedulers")}) == 1)
+        wait_for_equal_journals(cluster)
     group.kill_members()
     time.sleep(1)  # Each etcd ends with its member.
     for index in (leader, follower):
@@ -25,7 +32,7 @@ def show_bug(cluster):
     group.start_members()
     group.confirm_journal(survivor)
     group.wait_for_all_members()
-    if not cluster.get_json("jobs"):
+    if len(cluster.get_json("jobs")) < 2:
         return f"the group serves without the acknowledged job_id={job_id}"
 
 
