@@ -21,7 +21,8 @@ absl::StatusOr<std::unique_ptr<MemberService>> MemberService::start(MemberOption
       new MemberService(std::move(options), std::move(etcd_program), std::move(copy)));
   HANDOFF_ASSIGN_OR_RETURN(service->listener_,
                            Listener::listen(service->io_context_, service->tls_, service->options_.listen_address,
-                                            std::bind_front(&MemberService::accept_connection, service.get())));
+                                            std::bind_front(&MemberService::accept_connection, service.get()),
+                                            get_scheduler_listener_options()));
   log_info("the scheduler is listening on {}, as member {} of {}", format_address(service->listener_->get_address()),
            service->options_.index + 1, kGroupSize);
   service->handle_tick();

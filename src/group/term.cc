@@ -19,7 +19,7 @@ class Term::Journal final : public JournalBackend {
 
   ~Journal() override {
     const std::lock_guard lock(term_->mutex_);
-    term_->notify_ = nullptr;
+    term_->on_progress_ = nullptr;
   }
 
   uint64_t append_record(std::string payload) override {
@@ -29,14 +29,15 @@ class Term::Journal final : public JournalBackend {
     return appended_position_;
   }
 
-  uint64_t get_durable_position() const override { return read_progress().durable_position; }
-
   uint64_t request_ticket(bool is_urgent) override {
     update_log([ticket = ++last_ticket_, is_urgent](LeaderLog& log) { log.add_ticket(ticket, is_urgent); });
     return last_ticket_;
   }
 
-  uint64_t get_confirmed_ticket() const override { return read_progress().confirmed_ticket; }
+  JournalProgress get_progress() const override {
+    const LeaderProgress progress = read_progress();
+    return {progress.durable_position, progress.confirmed_ticket};
+  }
 
   void start_snapshot(SnapshotEncoder encode) override {
     set_checkpoint_running(*term_, true);
@@ -124,10 +125,10 @@ class Term::Journal final : public JournalBackend {
   std::jthread snapshot_thread_;
 };
 
-std::unique_ptr<JournalBackend> Term::open_journal(GraphsByToken graphs, std::function<void()> notify) {
+std::unique_ptr<JournalBackend> Term::open_journal(GraphsByToken graphs, ProgressCallback on_progress) {
   {
     const std::lock_guard lock(mutex_);
-    notify_ = std::move(notify);
+    on_progress_ = std::move(on_progress);
   }
   post_update_(shared_from_this(), [position = synced_position_, graphs = std::move(graphs)](LeaderLog& log) mutable {
     log.add_restored_state(position, std::move(graphs));
@@ -152,7 +153,7 @@ void Term::report_progress(const LeaderProgress& progress, bool is_checkpoint_re
   is_checkpoint_requested_ = is_checkpoint_requested;
   if (!has_advanced) return;
   state_changed_.notify_all();
-  if (notify_) notify_();
+  if (on_progress_) on_progress_({progress.durable_position, progress.confirmed_ticket});
 }
 
 void Term::end() {

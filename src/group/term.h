@@ -27,15 +27,15 @@ class Term : public std::enable_shared_from_this<Term> {
   // Where this member's journal ended when the term began.
   uint64_t get_synced_position() const { return synced_position_; }
   uint64_t get_generation_id() const { return generation_id_; }
-  // Runs the scheduler and its connections.
+  // Runs the scheduler, and receives its new connections.
   asio::io_context& get_io_context() { return io_context_; }
   // Must be called before the io_context runs.
   void set_connection_handler(std::function<void(std::shared_ptr<Connection>)> handler) {
     connection_handler_ = std::move(handler);
   }
   // Continues the restored journal, which ends there and needs `graphs`. Called once. The journal fails when
-  // the term ends. `notify` is called on any thread when it has made progress.
-  std::unique_ptr<JournalBackend> open_journal(GraphsByToken graphs, std::function<void()> notify);
+  // the term ends.
+  std::unique_ptr<JournalBackend> open_journal(GraphsByToken graphs, ProgressCallback on_progress);
   bool has_ended() const;
 
   // ---- For the member's thread ----
@@ -62,7 +62,7 @@ class Term : public std::enable_shared_from_this<Term> {
   bool is_checkpoint_running_ = false;
   bool has_ended_ = false;
   bool is_journal_closed_ = false;
-  std::function<void()> notify_;
+  ProgressCallback on_progress_;
   std::condition_variable state_changed_;
 };
 

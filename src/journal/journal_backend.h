@@ -22,6 +22,18 @@ struct JournalMetrics {
   uint64_t snapshot_count = 0;
 };
 
+struct JournalProgress {
+  uint64_t durable_position = 0;
+  uint64_t confirmed_ticket = 0;
+
+  bool includes(const JournalProgress& other) const {
+    return durable_position >= other.durable_position && confirmed_ticket >= other.confirmed_ticket;
+  }
+};
+
+// A journal calls it on any thread, whenever it has made progress. It must not call the journal.
+using ProgressCallback = std::function<void(const JournalProgress&)>;
+
 // The calls for graphs block, and any thread may make them. One thread makes all other calls.
 class JournalBackend {
  public:
@@ -29,11 +41,9 @@ class JournalBackend {
 
   // Queues a non-empty record and returns its position. Performs no I/O.
   virtual uint64_t append_record(std::string payload) = 0;
-  virtual uint64_t get_durable_position() const = 0;
-
   // A ticket is confirmed once it is certain that no other scheduler had taken over when it was requested.
   virtual uint64_t request_ticket(bool is_urgent) = 0;
-  virtual uint64_t get_confirmed_ticket() const = 0;
+  virtual JournalProgress get_progress() const = 0;
 
   // Stores the result of `encode` as the state after the records appended so far. Requires !is_snapshot_running().
   virtual void start_snapshot(SnapshotEncoder encode) = 0;

@@ -9,14 +9,15 @@ namespace handoff {
 // The journal of a single scheduler. The lock on the state directory excludes others, so every ticket is confirmed.
 class LocalJournal final : public JournalBackend {
  public:
-  // `graphs` must outlive this object. The other parameters are those of Journal.
-  LocalJournal(GraphStore& graphs, Segment segment, const JournalOptions& options, std::function<void()> notify)
-      : graphs_(graphs), journal_(std::move(segment), options, std::move(notify)) {}
+  // `graphs` must outlive this object. `segment` and `options` are those of Journal.
+  LocalJournal(GraphStore& graphs, Segment segment, const JournalOptions& options, ProgressCallback on_progress)
+      : graphs_(graphs), journal_(std::move(segment), options, [this, on_progress = std::move(on_progress)] {
+          on_progress({journal_.get_durable_position()});
+        }) {}
 
   uint64_t append_record(std::string payload) override { return journal_.append_record(std::move(payload)); }
-  uint64_t get_durable_position() const override { return journal_.get_durable_position(); }
   uint64_t request_ticket(bool /*is_urgent*/) override { return 0; }
-  uint64_t get_confirmed_ticket() const override { return 0; }
+  JournalProgress get_progress() const override { return {journal_.get_durable_position()}; }
   void start_snapshot(SnapshotEncoder encode) override { journal_.start_snapshot(std::move(encode)); }
   bool is_snapshot_running() const override { return journal_.is_snapshot_running(); }
   bool is_snapshot_requested() const override { return false; }

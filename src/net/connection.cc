@@ -6,6 +6,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 
 #include "base/file.h"
 #include "base/timeout.h"
@@ -169,7 +170,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   void wait_for_timeout(SlicedTimeout timeout, TimeUs timeout_us) {
     timer_.expires_after(timeout.get_slice());
-    timer_.async_wait([this, self = shared_from_this(), io_context = io_context_, timeout,
+    timer_.async_wait([this, self = shared_from_this(), io_context = io_context_.load(), timeout,
                        timeout_us](const asio::error_code& error) mutable {
       // A handler that was queued before move_to runs on the former thread.
       if (error || io_context != io_context_) return;
@@ -232,6 +233,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     asio::post(*io_context_, [this, self = shared_from_this(), socket = std::move(socket)]() mutable {
       if (!adopt_socket(std::move(socket))) return;
       std::exchange(on_moved_, nullptr)(make_handle());
+      if (on_moved_) return complete_move();
       deliver_frames();
       wait_for_input();
     });
@@ -332,7 +334,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     });
   }
 
-  asio::io_context* io_context_;
+  std::atomic<asio::io_context*> io_context_;  // Atomic for the timer's handler on a former thread.
   const ConnectionOptions options_;
   Socket socket_;
   asio::steady_timer timer_;

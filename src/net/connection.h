@@ -58,7 +58,8 @@ class Connection {
   virtual void set_callbacks(ConnectionCallbacks callbacks) = 0;
 
   // Hands the connection to the thread that runs `io_context`, where `on_moved` receives it before any frame. Only for
-  // a Listener's accept callback, which must keep no reference. `io_context` must exist until the running handler ends.
+  // a Listener's accept callback or an `on_moved`, which must keep no reference. `io_context` must exist until the
+  // running handler ends.
   virtual void move_to(asio::io_context& io_context, std::function<void(std::shared_ptr<Connection>)> on_moved) = 0;
 
   // Queues a frame of `size_bytes` and returns its bytes, for the caller to fill before its next call. No I/O.

@@ -1,13 +1,17 @@
 #include "net/listener.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
+#include <deque>
 #include <map>
 
 #include "base/log.h"
+#include "base/parallel.h"
+#include "net/context_thread.h"
 #include "net/socket.h"
 
 namespace handoff {
@@ -31,11 +35,7 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
         address_(get_socket_address(socket.get())),
         socket_(io_context, socket.release()),
         timer_(io_context),
-        on_accept_(std::move(on_accept)) {
-    if (rlimit limit; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-      options_.max_unauthenticated_count = std::min<size_t>(options.max_unauthenticated_count, limit.rlim_cur / 4);
-    }
-  }
+        on_accept_(std::move(on_accept)) {}
 
   const Address& get_address() const override { return address_; }
 
@@ -116,7 +116,7 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
 
   asio::io_context& io_context_;
   const TlsContext tls_;
-  ListenerOptions options_;
+  const ListenerOptions options_;
   const Address address_;
   asio::posix::stream_descriptor socket_;
   asio::steady_timer timer_;
@@ -125,6 +125,55 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
   std::vector<std::shared_ptr<TcpListener>> further_listeners_;
   uint64_t next_handshake_id_ = 0;
   TimeUs next_warning_at_us_ = 0;
+};
+
+std::shared_ptr<Listener> start_listener(asio::io_context& io_context, const TlsContext& tls,
+                                         std::vector<FileDescriptor> sockets, Listener::AcceptCallback on_accept,
+                                         const ListenerOptions& options) {
+  auto listener =
+      std::make_shared<TcpListener>(io_context, tls, std::move(sockets.front()), std::move(on_accept), options);
+  for (size_t index = 1; index < sockets.size(); ++index) listener->add_socket(std::move(sockets[index]));
+  listener->wait_for_connection();
+  return listener;
+}
+
+// Each thread accepts from the same sockets between its handshakes, so the kernel's backlog holds what none has time
+// for.
+class ThreadedListener final : public Listener {
+ public:
+  ThreadedListener(asio::io_context& io_context, AcceptCallback on_accept)
+      : io_context_(io_context), on_accept_(std::make_shared<AcceptCallback>(std::move(on_accept))) {}
+
+  ~ThreadedListener() override {
+    for (ContextThread& thread : threads_) thread.stop();
+  }
+
+  absl::Status add_thread(const TlsContext& tls, const std::vector<FileDescriptor>& sockets,
+                          const ListenerOptions& options) {
+    std::vector<FileDescriptor> duplicates;
+    for (const FileDescriptor& socket : sockets) {
+      if (!duplicates.emplace_back(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)).is_open()) {
+        return make_errno_status(errno, "duplicate the listening socket");
+      }
+    }
+    const auto pass_connection = [this](const std::shared_ptr<Connection>& connection) {
+      connection->move_to(io_context_, [weak_callback = std::weak_ptr(on_accept_)](std::shared_ptr<Connection> moved) {
+        if (const auto on_accept = weak_callback.lock()) (*on_accept)(std::move(moved));
+      });
+    };
+    ContextThread& thread = threads_.emplace_back();
+    listeners_.push_back(start_listener(thread.get_io_context(), tls, std::move(duplicates), pass_connection, options));
+    thread.start("handshake");
+    return absl::OkStatus();
+  }
+
+  const Address& get_address() const override { return listeners_.front()->get_address(); }
+
+ private:
+  asio::io_context& io_context_;
+  const std::shared_ptr<AcceptCallback> on_accept_;
+  std::deque<ContextThread> threads_;
+  std::vector<std::shared_ptr<Listener>> listeners_;  // One per thread.
 };
 
 // Returns the endpoints of `address` that belong to this machine, at least one.
@@ -159,6 +208,10 @@ absl::StatusOr<std::vector<FileDescriptor>> bind_address(asio::io_context& io_co
 
 }  // namespace
 
+ListenerOptions get_scheduler_listener_options() {
+  return {.max_unauthenticated_count = 4096, .handshake_thread_count = std::clamp(count_usable_cpus() / 4, 1U, 8U)};
+}
+
 Address choose_listen_address(const Address& public_address) {
   return is_loopback_host(public_address.host) ? public_address : Address{get_wildcard_host(), public_address.port};
 }
@@ -168,10 +221,19 @@ absl::StatusOr<std::shared_ptr<Listener>> Listener::listen(asio::io_context& io_
                                                            const ListenerOptions& options) {
   absl::StatusOr<std::vector<FileDescriptor>> sockets = bind_address(io_context, address);
   HANDOFF_RETURN_IF_ERROR(add_context(sockets.status(), "cannot listen on " + format_address(address)));
-  auto listener =
-      std::make_shared<TcpListener>(io_context, tls, std::move(sockets->front()), std::move(on_accept), options);
-  for (size_t index = 1; index < sockets->size(); ++index) listener->add_socket(std::move((*sockets)[index]));
-  listener->wait_for_connection();
+  ListenerOptions limited = options;
+  if (rlimit limit; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limited.max_unauthenticated_count = std::min<size_t>(options.max_unauthenticated_count, limit.rlim_cur / 4);
+  }
+  if (options.handshake_thread_count == 0) {
+    return start_listener(io_context, tls, *std::move(sockets), std::move(on_accept), limited);
+  }
+  limited.max_unauthenticated_count =
+      std::max<size_t>(1, limited.max_unauthenticated_count / options.handshake_thread_count);
+  const auto listener = std::make_shared<ThreadedListener>(io_context, std::move(on_accept));
+  for (size_t index = 0; index < options.handshake_thread_count; ++index) {
+    HANDOFF_RETURN_IF_ERROR(listener->add_thread(tls, *sockets, limited));
+  }
   return listener;
 }
 

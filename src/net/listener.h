@@ -11,7 +11,12 @@ struct ListenerOptions {
   ConnectionOptions connection;
   // Beyond this many connections in their handshake, or a quarter of RLIMIT_NOFILE, the oldest is closed.
   size_t max_unauthenticated_count = 1024;
+  // Threads that accept and perform the handshakes. With 0, the listener's io_context does.
+  size_t handshake_thread_count = 0;
 };
+
+// Returns the options for a scheduler's port, to which all workers may connect at once.
+ListenerOptions get_scheduler_listener_options();
 
 // Returns the port of `public_address` on the interfaces that can serve that address.
 Address choose_listen_address(const Address& public_address);

@@ -1,13 +1,28 @@
 #include "server/connection_table.h"
 
 #include "base/log.h"
+#include "protocol/client.pb.h"
 #include "protocol/ids.h"
+#include "protocol/worker.pb.h"
 #include "server/frame_prefix.h"
 
 namespace handoff {
 namespace {
 
-constexpr size_t kArenaBlockBytes = 256 << 10;
+// Sets the message of `input`.
+template <typename Message>
+absl::Status parse_message(std::string_view frame, Input& input) {
+  // One block holds the parsed form of a typical frame.
+  google::protobuf::ArenaOptions options;
+  options.max_block_size = size_t{256} << 10;
+  options.start_block_size = std::min(512 + 6 * frame.size(), options.max_block_size);
+  input.arena = std::make_unique<google::protobuf::Arena>(options);
+  Message* const message = google::protobuf::Arena::CreateMessage<Message>(input.arena.get());
+  input.message = message;
+  if (message->ParseFromArray(frame.data(), static_cast<int>(frame.size()))) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("a frame of size={} is no {}", frame.size(), Message::descriptor()->name()));
+}
 
 absl::Status check_submit(const pb::ClientRequest& request) {
   if (request.protocol_version() != kProtocolVersion) {
@@ -23,46 +38,11 @@ absl::Status check_submit(const pb::ClientRequest& request) {
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(ConnectionHandler* handler, uint64_t cluster_id)
-    : handler_(handler),
-      cluster_id_(cluster_id),
-      arena_block_(kArenaBlockBytes),
-      arena_(arena_block_.data(), arena_block_.size()) {}
-
-void ConnectionTable::add_connection(std::shared_ptr<Connection> connection) {
-  if (connection->get_role() != PeerRole::kWorker && connection->get_role() != PeerRole::kClient) return;
-  const ConnectionId id = ++last_id_;
-  ConnectionCallbacks callbacks;
-  if (connection->get_role() == PeerRole::kWorker) {
-    callbacks.on_frame = [this, id](std::string_view frame) { route_worker_frame(id, frame); };
-    callbacks.on_closed = [this, id](const absl::Status&) { reports_.push_back({id}); };
-  } else {
-    callbacks.on_frame = [this, id](std::string_view frame) { handle_frame(id, frame); };
-    callbacks.on_closed = [this, id](const absl::Status&) { remove_connection(id); };
-  }
-  connection->set_callbacks(std::move(callbacks));
+void ConnectionTable::add_connection(ConnectionId id, std::shared_ptr<Connection> connection) {
+  connection->set_callbacks({.on_frame = [this, id](std::string_view frame) { handle_frame(id, frame); },
+                             .on_closed = [this, id](const absl::Status&) { remove_connection(id); }});
   peers_[id].connection = std::move(connection);
-}
-
-void ConnectionTable::process_backlog(TimeUs deadline_us) {
-  while (has_backlog()) {
-    const bool is_hello = !hellos_.empty();
-    std::deque<WorkerInput>& queue = is_hello ? hellos_ : reports_;
-    const WorkerInput& input = queue.front();
-    if (input.frame) {
-      backlog_bytes_ -= input.frame->size();
-      // A worker whose Hello has timed out sends another one, and handling both would prolong the overload.
-      if (!is_hello || is_connection_open(input.id)) handle_frame(input.id, *input.frame);
-    } else {
-      remove_connection(input.id);
-    }
-    queue.pop_front();
-    if (get_time_us() > deadline_us) return;
-  }
-}
-
-void ConnectionTable::stop_receiving(ConnectionId id) {
-  if (const auto entry = peers_.find(id); entry != peers_.end()) entry->second.is_receiving = false;
+  inbox_.add_input({Input::Kind::kOpened, id});
 }
 
 void ConnectionTable::queue_frame(OutgoingFrame frame) {
@@ -82,13 +62,13 @@ void ConnectionTable::queue_frame(OutgoingFrame frame) {
   if (frame.close) {
     merge_unflushed_frames(peer);
     peer.connection->close_after_flush();
-    peers_.erase(entry);
+    remove_connection(frame.connection);
   } else if (peer.connection->get_role() == PeerRole::kClient) {
     peer.is_reply_pending = false;
     merge_unflushed_frames(peer);
     peer.connection->flush();
   } else if (peer.unflushed_frames.size() == 1) {
-    unflushed_.emplace_back(get_time_us(), frame.connection);
+    unflushed_ids_.push_back(frame.connection);
   }
 }
 
@@ -102,50 +82,24 @@ void ConnectionTable::merge_unflushed_frames(Peer& peer) {
 }
 
 void ConnectionTable::send_client_error(ConnectionId id, std::string_view message) {
-  const auto entry = peers_.find(id);
-  if (entry == peers_.end()) return;
   pb::ClientReply reply;
   reply.set_error(std::string(message));
   reply.set_cluster_id(cluster_id_);
-  entry->second.is_reply_pending = false;
-  entry->second.connection->send_message(reply);
+  queue_frame({id, reply.SerializeAsString()});
 }
 
-void ConnectionTable::flush_connections(TimeUs queued_by_us, TimeUs deadline_us) {
-  while (!unflushed_.empty() && unflushed_.front().first <= queued_by_us) {
-    const auto entry = peers_.find(unflushed_.front().second);
-    unflushed_.pop_front();
+void ConnectionTable::flush_connections() {
+  for (const ConnectionId id : std::exchange(unflushed_ids_, {})) {
+    const auto entry = peers_.find(id);
     if (entry == peers_.end()) continue;
     merge_unflushed_frames(entry->second);
     entry->second.connection->flush();
-    if (get_time_us() > deadline_us) return;
   }
-}
-
-bool ConnectionTable::is_connection_open(ConnectionId id) const {
-  const auto entry = peers_.find(id);
-  return entry != peers_.end() && entry->second.connection->is_open();
-}
-
-void ConnectionTable::route_worker_frame(ConnectionId id, std::string_view frame) {
-  const FramePrefix prefix = read_frame_prefix(frame);
-  if (prefix.field_number == pb::WorkerMessage::kHelloFieldNumber) {
-    backlog_bytes_ += frame.size();
-    return hellos_.push_back({id, std::string(frame), get_time_us()});
-  }
-  std::string reports(frame);
-  if (prefix.field_number == pb::WorkerMessage::kHeartbeatFieldNumber) {
-    handle_frame(id, frame.substr(0, prefix.end_offset));
-    if (prefix.end_offset == frame.size()) return;
-    reports.erase(prefix.message_offset, prefix.end_offset - prefix.message_offset);
-  }
-  backlog_bytes_ += reports.size();
-  reports_.push_back({id, std::move(reports)});
 }
 
 void ConnectionTable::handle_frame(ConnectionId id, std::string_view frame) {
   const auto entry = peers_.find(id);
-  if (entry == peers_.end() || !entry->second.is_receiving) return;
+  if (entry == peers_.end()) return;
   Peer& peer = entry->second;
   received_bytes_ += frame.size();
   if (peer.is_reply_pending) {
@@ -153,60 +107,74 @@ void ConnectionTable::handle_frame(ConnectionId id, std::string_view frame) {
                 format_address(peer.connection->get_peer_address()));
     return remove_connection(id);
   }
-  const std::shared_ptr<Connection> connection = peer.connection;
-  const bool is_worker = connection->get_role() == PeerRole::kWorker;
+  const bool is_worker = peer.connection->get_role() == PeerRole::kWorker;
   const absl::Status status = is_worker     ? receive_worker_frame(id, frame)
-                              : peer.submit ? receive_graph_bytes(id, peer, frame)
+                              : peer.submit ? receive_graph_bytes(peer, frame)
                                             : receive_client_request(id, peer, frame);
   if (status.ok()) return;
-  log_warning("closing the connection from {}: {}", format_address(connection->get_peer_address()),
+  log_warning("closing the connection from {}: {}", format_address(peer.connection->get_peer_address()),
               get_message(status));
   if (!is_worker) send_client_error(id, get_message(status));
-  connection->close_after_flush();
-  remove_connection(id);
+  queue_frame({.connection = id, .close = true});
 }
 
 absl::Status ConnectionTable::receive_worker_frame(ConnectionId id, std::string_view frame) {
-  auto* message = google::protobuf::Arena::CreateMessage<pb::WorkerFrame>(&arena_);
-  const bool is_valid = message->ParseFromArray(frame.data(), frame.size());
-  if (is_valid) handler_->handle_worker_frame(id, *message);
-  arena_.Reset();
-  return is_valid ? absl::OkStatus()
-                  : absl::InvalidArgumentError(fmt::format("a frame of size={} is no WorkerFrame", frame.size()));
+  const FramePrefix prefix = read_frame_prefix(frame);
+  if (prefix.field_number == pb::WorkerMessage::kHelloFieldNumber) {
+    return add_worker_input(Input::Kind::kHello, id, frame);
+  }
+  if (prefix.field_number != pb::WorkerMessage::kHeartbeatFieldNumber) {
+    return add_worker_input(Input::Kind::kReports, id, frame);
+  }
+  HANDOFF_RETURN_IF_ERROR(add_worker_input(Input::Kind::kHeartbeat, id, frame.substr(0, prefix.end_offset)));
+  if (prefix.end_offset == frame.size()) return absl::OkStatus();
+  return add_worker_input(Input::Kind::kReports, id,
+                          std::string(frame).erase(prefix.message_offset, prefix.end_offset - prefix.message_offset));
+}
+
+absl::Status ConnectionTable::add_worker_input(Input::Kind kind, ConnectionId id, std::string_view frame) {
+  Input input{kind, id};
+  HANDOFF_RETURN_IF_ERROR(parse_message<pb::WorkerFrame>(frame, input));
+  if (kind == Input::Kind::kHello) input = {.kind = kind, .connection = id, .bytes = std::string(frame)};
+  inbox_.add_input(std::move(input));
+  return absl::OkStatus();
 }
 
 absl::Status ConnectionTable::receive_client_request(ConnectionId id, Peer& peer, std::string_view frame) {
-  pb::ClientRequest request;
-  if (!request.ParseFromArray(frame.data(), frame.size())) {
-    return absl::InvalidArgumentError(fmt::format("a frame of size={} is no ClientRequest", frame.size()));
-  }
+  Input input{Input::Kind::kRequest, id};
+  HANDOFF_RETURN_IF_ERROR(parse_message<pb::ClientRequest>(frame, input));
+  const auto& request = input.get_message<pb::ClientRequest>();
   if (!request.has_submit()) {
     peer.is_reply_pending = true;
-    handler_->handle_client_request(id, request);
+    inbox_.add_input(std::move(input));
     return absl::OkStatus();
   }
   HANDOFF_RETURN_IF_ERROR(check_submit(request));
-  peer.submit = request.submit();
-  peer.graph_bytes.reserve(peer.submit->graph_bytes());
-  return receive_graph_bytes(id, peer, {});
+  input.kind = Input::Kind::kSubmit;
+  input.bytes.reserve(request.submit().graph_bytes());
+  peer.submit = std::move(input);
+  return receive_graph_bytes(peer, {});
 }
 
-absl::Status ConnectionTable::receive_graph_bytes(ConnectionId id, Peer& peer, std::string_view frame) {
-  if (peer.graph_bytes.size() + frame.size() > peer.submit->graph_bytes()) {
-    return absl::InvalidArgumentError(
-        fmt::format("the graph is longer than graph_bytes={}", peer.submit->graph_bytes()));
+absl::Status ConnectionTable::receive_graph_bytes(Peer& peer, std::string_view frame) {
+  const uint64_t graph_bytes = peer.submit->get_message<pb::ClientRequest>().submit().graph_bytes();
+  std::string& graph = peer.submit->bytes;
+  if (graph.size() + frame.size() > graph_bytes) {
+    return absl::InvalidArgumentError(fmt::format("the graph is longer than graph_bytes={}", graph_bytes));
   }
-  peer.graph_bytes.append(frame);
-  if (peer.graph_bytes.size() == peer.submit->graph_bytes()) {
+  graph.append(frame);
+  if (graph.size() == graph_bytes) {
     peer.is_reply_pending = true;
-    handler_->handle_graph(id, std::exchange(peer.submit, std::nullopt)->token(), std::exchange(peer.graph_bytes, {}));
+    inbox_.add_input(*std::exchange(peer.submit, std::nullopt));
   }
   return absl::OkStatus();
 }
 
 void ConnectionTable::remove_connection(ConnectionId id) {
   const auto entry = peers_.extract(id);
-  if (entry && entry.mapped().is_receiving) handler_->handle_disconnect(id);
+  if (!entry) return;
+  const bool is_worker = entry.mapped().connection->get_role() == PeerRole::kWorker;
+  inbox_.add_input({is_worker ? Input::Kind::kWorkerClosed : Input::Kind::kClientClosed, id});
 }
 
 }  // namespace handoff

@@ -1,7 +1,7 @@
 #include "server/event_loop.h"
 
 #include <asio/post.hpp>
-#include <limits>
+#include <thread>
 
 #include "base/check.h"
 #include "base/log.h"
@@ -16,38 +16,23 @@ namespace {
 // Placement has a cost per turn that grows with the cluster, and would otherwise crowd out the backlog.
 constexpr TimeUs kMinBacklogBudgetUs = 5 * kMillisecond;
 constexpr TimeUs kMaxBacklogBudgetUs = 20 * kMillisecond;
-// While the loop is saturated, sockets are read only this often, so each system call moves more frames.
-constexpr TimeUs kSaturatedIoIntervalUs = Scheduler::kTickIntervalUs;
-constexpr TimeUs kMinIoBudgetUs = 5 * kMillisecond;
-// Sockets are not read while the backlog exceeds this.
-constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
+// For the handlers of the io_context: new connections, completed background work and samples.
+constexpr TimeUs kHandlerBudgetUs = 20 * kMillisecond;
 constexpr TimeUs kStallThresholdUs = 100 * kMillisecond;
-
-// Bounds the time that a turn spends on reading sockets, and on flushing them. It grows with their number, so that a
-// few turns reach all of them.
-TimeUs get_io_budget_us(const ConnectionTable& connections) {
-  constexpr TimeUs kBudgetPerConnectionUs = 6;
-  return std::max<TimeUs>(kMinIoBudgetUs, kBudgetPerConnectionUs * connections.get_connection_count());
-}
-
-// Returns how long frames wait for a flush while the loop is saturated. A flush and the reply to it take about 30 us,
-// so this keeps their share of the time the same for any number of workers.
-TimeUs get_flush_delay_us(const ConnectionTable& connections) {
-  constexpr TimeUs kDelayPerConnectionUs = 125;
-  return std::max<TimeUs>(kSaturatedIoIntervalUs, kDelayPerConnectionUs * connections.get_connection_count());
-}
+// A shorter pause between two turns saves less than its wake-up costs.
+constexpr TimeUs kMinPauseUs = 200;
 
 }  // namespace
 
-EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, const JournalOpener& open_journal,
-                     TimeUs lease_us, bool has_record_per_message)
+EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, PeerChannels& peers,
+                     const JournalOpener& open_journal, TimeUs lease_us, bool has_record_per_message)
     : io_context_(io_context),
       scheduler_(scheduler),
+      peers_(peers),
       lease_us_(lease_us),
       has_record_per_message_(has_record_per_message),
-      connections_(this, scheduler.get_cluster_id()),
       tick_timer_(io_context),
-      journal_(open_journal([this] { notify_journal_progress(); })),
+      journal_(open_journal(std::bind_front(&IoThreads::release_frames, &peers.io_threads))),
       background_pool_(std::clamp(count_usable_cpus() / 2, 2U, 8U)) {}
 
 absl::Status EventLoop::run() {
@@ -55,18 +40,24 @@ absl::Status EventLoop::run() {
   run_tick();
   while (!is_stopping_ && status_.ok()) {
     run_turn();
-    wait_for_next_turn();
+    const TimeUs pause_us = next_turn_us_ - get_time_us();
+    if (pause_us > kMinPauseUs) std::this_thread::sleep_for(std::chrono::microseconds(pause_us));
   }
   status_.Update(journal_->close());
-  HANDOFF_RETURN_IF_ERROR(status_);
-  release_durable_effects();
-  connections_.flush_connections(get_time_us(), std::numeric_limits<TimeUs>::max());
-  return absl::OkStatus();
+  release_graphs();
+  return status_;
+}
+
+void EventLoop::handle_heartbeat(ConnectionId id, const pb::WorkerFrame& frame) {
+  begin_event();
+  ++metrics_.message_count;
+  scheduler_.handle_worker_frame(id, frame);
 }
 
 void EventLoop::handle_worker_frame(ConnectionId id, const pb::WorkerFrame& frame) {
   begin_event();
   metrics_.message_count += frame.messages_size();
+  paced_message_count_ += frame.messages_size();
   if (!has_record_per_message_) return scheduler_.handle_worker_frame(id, frame);
   for (const pb::WorkerMessage& message : frame.messages()) {
     pb::WorkerFrame single_frame;
@@ -80,6 +71,7 @@ void EventLoop::handle_worker_frame(ConnectionId id, const pb::WorkerFrame& fram
 void EventLoop::handle_client_request(ConnectionId id, const pb::ClientRequest& request) {
   begin_event();
   ++metrics_.message_count;
+  ++paced_message_count_;
   scheduler_.handle_client_request(id, request);
 }
 
@@ -96,12 +88,12 @@ void EventLoop::finish_submit(ConnectionId id, const std::string& token, absl::S
   if (absl::IsUnavailable(job.status()) && !journal_->get_status().ok()) return;
   if (!job.ok()) {
     log_warning("refused a submit: {}", get_message(job.status()));
-    return connections_.send_client_error(id, get_message(job.status()));
+    return peers_.io_threads.send_client_error(id, std::string(get_message(job.status())));
   }
   begin_event();
   // A submitter that has lost its connection repeats the submit and gets this job.
   scheduler_.handle_submit(id, token, *std::move(job));
-  if (!connections_.has_connection(id)) scheduler_.handle_disconnect(id);
+  if (!peers_.backlog.has_connection(id)) scheduler_.handle_disconnect(id);
 }
 
 void EventLoop::handle_disconnect(ConnectionId id) {
@@ -113,11 +105,11 @@ void EventLoop::run_tick() {
   status_.Update(journal_->get_status());
   // A tick would count a worker as silent whose heartbeat is unread or whose Hello is in the backlog. The scheduler
   // treats the missing ticks as its own pause, and starts a grace period.
-  if (std::max(get_read_delay_us(), connections_.get_hello_delay_us()) < lease_us_ / 5) {
+  if (std::max(get_time_us() - read_time_us_, peers_.backlog.get_hello_delay_us()) < lease_us_ / 5) {
     begin_event();
     scheduler_.handle_tick();
   }
-  // Counted from the end, so that slow ticks leave time for the connections.
+  // Counted from the end, so that slow ticks leave time for the input.
   next_tick_us_ = get_time_us() + Scheduler::kTickIntervalUs;
   tick_timer_.expires_after(std::chrono::microseconds(Scheduler::kTickIntervalUs));
   tick_timer_.async_wait([](const asio::error_code&) {});  // Ends the wait in run_turn.
@@ -130,19 +122,12 @@ void EventLoop::begin_event() {
 }
 
 void EventLoop::run_turn() {
-  const uint64_t earlier_message_count = metrics_.message_count;
   if (has_deferred_work_) begin_event();
-  if (!first_event_us_ && !connections_.has_backlog() && !connections_.has_unflushed_connections()) {
-    io_context_.run_one();
-    next_read_us_ = 0;
-  }
+  // Heartbeats wait for the next tick, or for a twentieth of a lease if that is shorter.
+  if (!first_event_us_ && peers_.backlog.is_empty()) io_context_.run_one_for(std::chrono::microseconds(lease_us_ / 20));
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
-  release_durable_effects();
-  read_connections();
-  // Once a heartbeat may have been unread for a heartbeat interval, the backlog gets its minimum. With
-  // less, a scheduler that cannot read all heartbeats would stop admitting workers and committing tasks.
-  const bool is_reading_late = get_read_delay_us() > lease_us_ / 10 && next_read_us_ == 0;
-  connections_.process_backlog(get_time_us() + (is_reading_late ? kMinBacklogBudgetUs : backlog_budget_us_));
+  take_inputs();
+  peers_.backlog.process_queues(*this, get_time_us() + backlog_budget_us_);
   const TimeUs tick_start_us = get_time_us();
   if (tick_start_us >= next_tick_us_) run_tick();
 
@@ -150,33 +135,21 @@ void EventLoop::run_turn() {
   if (std::exchange(first_event_us_, std::nullopt)) {
     apply_effects();
     ++metrics_.turn_count;
-    next_turn_us_ = pacer_.record_turn(start_us, metrics_.message_count - earlier_message_count, has_starving_workers_);
+    next_turn_us_ = pacer_.record_turn(start_us, std::exchange(paced_message_count_, 0), has_starving_workers_);
   }
   const TimeUs effects_time_us = get_time_us() - effects_start_us;
   backlog_budget_us_ = std::clamp((get_time_us() - tick_start_us) / 2, kMinBacklogBudgetUs, kMaxBacklogBudgetUs);
-  release_durable_effects();
+  release_graphs();
   record_turn_times(start_us, effects_time_us);
 }
 
-void EventLoop::read_connections() {
-  const TimeUs now = get_time_us();
-  if (connections_.get_backlog_bytes() > kMaxBacklogBytes) next_read_us_ = now + 1;
-  if (is_saturated() && now < next_read_us_) return;
-  next_read_us_ = 0;
-  TimeUs poll_start_us = now;
-  while (io_context_.poll_one() > 0) {
-    poll_start_us = get_time_us();
-    if (poll_start_us > now + get_io_budget_us(connections_)) return;
-  }
-  read_until_us_ = poll_start_us;
-  next_read_us_ = now + kSaturatedIoIntervalUs;
-}
-
-void EventLoop::flush_connections() {
-  const TimeUs now = get_time_us();
-  const TimeUs max_delay_us = std::min(get_flush_delay_us(connections_), lease_us_ / 20);
-  connections_.flush_connections(now - max_delay_us, now + get_io_budget_us(connections_));
-  if (!is_saturated()) connections_.flush_connections(now, now + kMinIoBudgetUs);
+void EventLoop::take_inputs() {
+  const TimeUs deadline_us = get_time_us() + kHandlerBudgetUs;
+  bool has_handlers = true;
+  while (has_handlers && get_time_us() < deadline_us) has_handlers = io_context_.poll_one() > 0;
+  // A remaining handler may have a new connection with a Hello.
+  if (!has_handlers) read_time_us_ = peers_.io_threads.get_read_time_us();
+  peers_.backlog.take_inputs(*this);
 }
 
 void EventLoop::record_turn_times(TimeUs start_us, TimeUs effects_time_us) {
@@ -211,16 +184,15 @@ void EventLoop::apply_effects() {
   for (const std::string& line : effects.log_lines) log_info("{}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
   for (const OutgoingFrame& frame : effects.frames) {
-    if (frame.close) connections_.stop_receiving(frame.connection);
+    if (frame.close) peers_.backlog.stop_receiving(frame.connection);
   }
   const bool has_held_effects = !effects.frames.empty() || !effects.released_graphs.empty();
   if (!has_held_effects && effects.heartbeat_acks.empty()) return;
   const uint64_t ticket = journal_->request_ticket(/*is_urgent=*/has_held_effects);
-  if (!effects.heartbeat_acks.empty()) held_heartbeat_acks_.push_back({0, ticket, std::move(effects.heartbeat_acks)});
-  if (has_held_effects) {
-    held_effects_.push_back(
-        {effects.journal_position, ticket, std::move(effects.frames), std::move(effects.released_graphs)});
-  }
+  const JournalProgress required_progress{effects.journal_position, ticket};
+  peers_.io_threads.queue_heartbeat_acks(std::move(effects.heartbeat_acks), ticket);
+  peers_.io_threads.queue_frames(std::move(effects.frames), required_progress);
+  for (std::string& token : effects.released_graphs) graph_releases_.push_back({required_progress, std::move(token)});
 }
 
 // A graph that the journal does not name may belong to records that the journal has lost.
@@ -244,53 +216,14 @@ void EventLoop::start_background_work(BackgroundWork work) {
   });
 }
 
-void EventLoop::release_durable_effects() {
-  if (!status_.ok()) return;
-  release_effects(held_heartbeat_acks_);
-  release_effects(held_effects_);
-  flush_connections();
-}
-
-void EventLoop::release_effects(std::deque<HeldEffects>& queue) {
-  if (queue.empty()) return;
-  const uint64_t durable_position = journal_->get_durable_position();
-  const uint64_t confirmed_ticket = journal_->get_confirmed_ticket();
-  while (!queue.empty() && queue.front().journal_position <= durable_position &&
-         queue.front().ticket <= confirmed_ticket) {
-    for (OutgoingFrame& frame : queue.front().frames) connections_.queue_frame(std::move(frame));
-    for (std::string& token : queue.front().released_graphs) {
-      asio::post(graph_pool_, [this, token = std::move(token)] {
-        const absl::Status status = journal_->release_graph(token);
-        if (!status.ok()) log_warning("a stored graph remains until the next start: {}", get_message(status));
-      });
-    }
-    queue.pop_front();
-  }
-}
-
-void EventLoop::wait_for_next_turn() {
-  // A shorter pause saves less than its wake-up costs.
-  constexpr TimeUs kMinPauseUs = 200;
-  for (TimeUs pause_us; (pause_us = next_turn_us_ - get_time_us()) > kMinPauseUs;) {
-    {
-      std::unique_lock lock(pause_mutex_);
-      is_paused_ = true;
-      pause_interrupted_.wait_for(lock, std::chrono::microseconds(pause_us), [this] { return has_journal_progress_; });
-      is_paused_ = has_journal_progress_ = false;
-    }
-    release_durable_effects();
-  }
-}
-
-void EventLoop::notify_journal_progress() {
-  std::unique_lock lock(pause_mutex_);
-  has_journal_progress_ = true;
-  const bool is_paused = is_paused_;
-  lock.unlock();
-  if (is_paused) {
-    pause_interrupted_.notify_one();
-  } else {
-    asio::post(io_context_, [] {});  // Ends the wait in run_turn.
+void EventLoop::release_graphs() {
+  while (status_.ok() && !graph_releases_.empty() &&
+         journal_->get_progress().includes(graph_releases_.front().required_progress)) {
+    asio::post(graph_pool_, [this, token = std::move(graph_releases_.front().token)] {
+      const absl::Status status = journal_->release_graph(token);
+      if (!status.ok()) log_warning("a stored graph remains until the next start: {}", get_message(status));
+    });
+    graph_releases_.pop_front();
   }
 }
 

@@ -99,11 +99,13 @@ absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<
   HANDOFF_ASSIGN_OR_RETURN(
       GraphsByToken needed_graphs,
       restore_leader(options.state_directory, term.get_synced_position(), std::move(graphs), scheduler));
-  const auto open_journal = [&](std::function<void()> notify) {
-    return term.open_journal(std::move(needed_graphs), std::move(notify));
+  const auto open_journal = [&](ProgressCallback on_progress) {
+    return term.open_journal(std::move(needed_graphs), std::move(on_progress));
   };
-  EventLoop loop(term.get_io_context(), scheduler, open_journal, options.scheduler.lease_us, options.sync_each_record);
-  term.set_connection_handler([&](std::shared_ptr<Connection> peer) { loop.add_connection(std::move(peer)); });
+  PeerChannels peers(term.get_io_context(), scheduler.get_cluster_id(), options.scheduler.lease_us);
+  EventLoop loop(term.get_io_context(), scheduler, peers, open_journal, options.scheduler.lease_us,
+                 options.sync_each_record);
+  term.set_connection_handler([&](const std::shared_ptr<Connection>& peer) { peers.io_threads.add_connection(*peer); });
   sampler.set_requester(make_sample_requester(term.get_io_context(), scheduler, loop));
   service.set_event_loop_running(true);
   const absl::Status status = loop.run();

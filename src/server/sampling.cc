@@ -45,10 +45,10 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   add_metric("loop_longest_turn_cpu_seconds", "The most CPU time in one turn.", to_seconds(turns.longest_turn_cpu_us));
   add_metric("loop_stalls_total", "Turns longer than 100 ms.", turns.stall_count);
 
-  const ConnectionTable& connections = loop.get_connections();
-  add_metric("connections", "Open connections of workers and clients.", connections.get_connection_count());
-  add_metric("control_received_bytes_total", "Message bytes received.", connections.get_received_bytes());
-  add_metric("control_sent_bytes_total", "Message bytes sent.", connections.get_sent_bytes());
+  const PeerChannels& peers = loop.get_peers();
+  add_metric("connections", "Open connections of workers and clients.", peers.backlog.get_connection_count());
+  add_metric("control_received_bytes_total", "Message bytes received.", peers.io_threads.get_received_bytes());
+  add_metric("control_sent_bytes_total", "Message bytes sent.", peers.io_threads.get_sent_bytes());
 
   rusage usage;
   getrusage(RUSAGE_SELF, &usage);

@@ -28,22 +28,25 @@ absl::Status run_single_scheduler(const ServerOptions& options, const Access& ac
   asio::signal_set signals(io_context, SIGTERM, SIGINT);
   GraphStore graphs(options.state_directory / "graphs");
   Scheduler scheduler(options.scheduler);
+  std::optional<PeerChannels> peers;
   std::optional<EventLoop> loop;
   std::optional<SingleAnnouncer> announcer;
 
-  // During the restore, peers wait in the listen backlog.
+  // During the restore, connections wait in the queue of the io_context.
   const auto add_connection = [&](std::shared_ptr<Connection> peer) {
     peer->get_role() == PeerRole::kMember ? announcer->add_connection(std::move(peer))
-                                          : loop->add_connection(std::move(peer));
+                                          : peers->io_threads.add_connection(*peer);
   };
-  HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection));
+  HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection,
+                                                                 get_scheduler_listener_options()));
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
   HANDOFF_RETURN_IF_ERROR(record_single_epoch(options.state_directory, segment.get_next_position() - 1));
-  const auto open_journal = [&](std::function<void()> notify) {
+  const auto open_journal = [&](ProgressCallback on_progress) {
     const JournalOptions journal_options{options.fsync_delay_us, options.sync_each_record};
-    return std::make_unique<LocalJournal>(graphs, std::move(segment), journal_options, std::move(notify));
+    return std::make_unique<LocalJournal>(graphs, std::move(segment), journal_options, std::move(on_progress));
   };
-  loop.emplace(io_context, scheduler, open_journal, options.scheduler.lease_us, options.sync_each_record);
+  peers.emplace(io_context, scheduler.get_cluster_id(), options.scheduler.lease_us);
+  loop.emplace(io_context, scheduler, *peers, open_journal, options.scheduler.lease_us, options.sync_each_record);
   announcer.emplace(io_context, loop->get_journal());
   HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard({options.http_address, options.state_directory},
                                                                  make_sample_requester(io_context, scheduler, *loop)));

@@ -34,7 +34,7 @@ void SingleAnnouncer::publish_status() {
   pb::MemberStatus status;
   status.set_protocol_version(kProtocolVersion);
   status.set_term(kSingleSchedulerTerm);
-  status.mutable_journal()->set_position(journal_.get_durable_position());
+  status.mutable_journal()->set_position(journal_.get_progress().durable_position);
   publisher_.publish_status(status);
 }
 

@@ -65,6 +65,14 @@ TEST(ListenerTest, EvictsOldestIdleConnectionsForAuthenticatedPeer) {
   }
 }
 
+TEST(ListenerTest, HandshakeThreadsPassEachConnectionToTheListenersThread) {
+  const EchoServer server({.handshake_thread_count = 3});
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(exchange_frame(*server.connect(), "hello"), "hello");
+  EXPECT_FALSE(
+      BlockingConnection::connect(TlsContext("other"), server.get_address(), PeerRole::kClient, kTestTimeoutUs).ok());
+  EXPECT_EQ(server.get_accepted_count(), 10);
+}
+
 TEST(ListenerTest, ClosesConnectionThatExceedsFrameLimit) {
   const EchoServer server({.connection = {.max_frame_bytes = 1000}});
   const auto connection = server.connect();

@@ -8,6 +8,7 @@
 
 #include "fake_connection.h"
 #include "protocol/ids.h"
+#include "server/backlog.h"
 #include "server/frame_prefix.h"
 
 namespace handoff {
@@ -15,20 +16,26 @@ namespace {
 
 using testing::ElementsAre;
 
-class ConnectionTableTest : public testing::Test, public ConnectionHandler {
+class ConnectionTableTest : public testing::Test, public InputHandler {
  protected:
   std::shared_ptr<FakeConnection> add_peer(PeerRole role) {
     const auto connection = std::make_shared<FakeConnection>(role);
-    table_.add_connection(connection);
+    table_.add_connection(++last_id_, connection);
     return connection;
   }
   std::shared_ptr<FakeConnection> add_worker() { return add_peer(PeerRole::kWorker); }
 
-  void process_backlog() {
-    table_.process_backlog(std::numeric_limits<TimeUs>::max());
-    EXPECT_EQ(table_.get_backlog_bytes(), 0);
+  std::vector<std::string> take_urgent_events() {
+    backlog_.take_inputs(*this);
+    return std::exchange(events_, {});
+  }
+  std::vector<std::string> take_events(TimeUs deadline_us = std::numeric_limits<TimeUs>::max()) {
+    backlog_.take_inputs(*this);
+    backlog_.process_queues(*this, deadline_us);
+    return std::exchange(events_, {});
   }
 
+  void handle_heartbeat(ConnectionId id, const pb::WorkerFrame& frame) override { handle_worker_frame(id, frame); }
   void handle_worker_frame(ConnectionId id, const pb::WorkerFrame& frame) override {
     events_.push_back(fmt::format("{}: {}", id, frame.ShortDebugString()));
   }
@@ -40,7 +47,11 @@ class ConnectionTableTest : public testing::Test, public ConnectionHandler {
     events_.push_back(fmt::format("{}: graph {}", id, graph_bytes));
   }
 
-  ConnectionTable table_{this, 1};
+  int wake_count_ = 0;
+  Inbox inbox_{[this] { ++wake_count_; }};
+  Backlog backlog_{inbox_};
+  ConnectionTable table_{inbox_, 1};
+  ConnectionId last_id_ = 0;
   std::vector<std::string> events_;
 };
 
@@ -50,12 +61,10 @@ TEST_F(ConnectionTableTest, HeartbeatBypassesBacklogAndReportsKeepTheirOrder) {
   worker->deliver_frame("session_epoch: 300 messages { heartbeat { sent_at_us: 1 } } messages { put {} }");
   worker->deliver_frame("session_epoch: 300 messages { heartbeat { sent_at_us: 2 } }");
   worker->deliver_close();
-  EXPECT_THAT(std::exchange(events_, {}),
-              ElementsAre("1: session_epoch: 300 messages { heartbeat { sent_at_us: 1 } }",
-                          "1: session_epoch: 300 messages { heartbeat { sent_at_us: 2 } }"));
-  process_backlog();
-  EXPECT_THAT(events_, ElementsAre("1: session_epoch: 300 messages { ready { } }",
-                                   "1: session_epoch: 300 messages { put { } }", "1: closed"));
+  EXPECT_THAT(take_urgent_events(), ElementsAre("1: session_epoch: 300 messages { heartbeat { sent_at_us: 1 } }",
+                                                "1: session_epoch: 300 messages { heartbeat { sent_at_us: 2 } }"));
+  EXPECT_THAT(take_events(), ElementsAre("1: session_epoch: 300 messages { ready { } }",
+                                         "1: session_epoch: 300 messages { put { } }", "1: closed"));
 }
 
 TEST_F(ConnectionTableTest, HelloPrecedesReportsAndIsDroppedIfItsConnectionHasClosed) {
@@ -64,28 +73,69 @@ TEST_F(ConnectionTableTest, HelloPrecedesReportsAndIsDroppedIfItsConnectionHasCl
   timed_out_worker->deliver_frame("messages { hello { cpus: 2 } }");
   timed_out_worker->deliver_close();
   add_worker()->deliver_frame("messages { hello { cpus: 3 } }");
-  process_backlog();
-  EXPECT_THAT(events_, ElementsAre("3: messages { hello { cpus: 3 } }", "1: session_epoch: 1 messages { put { } }",
-                                   "2: closed"));
+  EXPECT_THAT(take_events(), ElementsAre("3: messages { hello { cpus: 3 } }",
+                                         "1: session_epoch: 1 messages { put { } }", "2: closed"));
 }
 
-TEST_F(ConnectionTableTest, FlushesOldestConnectionFirstAndMergesItsFrames) {
-  const auto first_worker = add_worker();
-  const auto second_worker = add_worker();
-  const TimeUs start_us = get_time_us();
+TEST_F(ConnectionTableTest, NeitherHellosNorReportsStarve) {
+  const auto worker = add_worker();
+  for (int count = 0; count < 2; ++count) worker->deliver_frame("session_epoch: 1 messages { ready {} }");
+  for (int count = 0; count < 2; ++count) add_worker()->deliver_frame("messages { hello { cpus: 1 } }");
+  EXPECT_THAT(take_events(/*deadline_us=*/0),
+              ElementsAre("2: messages { hello { cpus: 1 } }", "1: session_epoch: 1 messages { ready { } }"));
+}
+
+TEST_F(ConnectionTableTest, OnlyInputOtherThanHeartbeatsWakesTheLoop) {
+  const auto worker = add_worker();
+  worker->deliver_frame("session_epoch: 1 messages { heartbeat { sent_at_us: 1 } }");
+  EXPECT_EQ(wake_count_, 0);
+  for (int expected_count = 1; expected_count <= 2; ++expected_count) {
+    for (int count = 0; count < 2; ++count) worker->deliver_frame("session_epoch: 1 messages { ready {} }");
+    EXPECT_EQ(wake_count_, expected_count);
+    take_events();
+  }
+}
+
+TEST_F(ConnectionTableTest, DropsQueuedInputAfterStopReceiving) {
+  const auto worker = add_worker();
+  worker->deliver_frame("session_epoch: 1 messages { ready {} }");
+  take_urgent_events();
+  backlog_.stop_receiving(1);
+  worker->deliver_frame("session_epoch: 1 messages { heartbeat { sent_at_us: 1 } }");
+  worker->deliver_close();
+  EXPECT_THAT(take_events(), ElementsAre());
+  EXPECT_EQ(backlog_.get_connection_count(), 0);
+}
+
+TEST_F(ConnectionTableTest, FullInboxBlocksItsProducerUntilInputIsProcessed) {
+  Inbox inbox([] {}, /*max_bytes=*/0);
+  Backlog backlog(inbox);
+  const auto add_input = [&] {
+    return std::async(std::launch::async, [&] { inbox.add_input({Input::Kind::kWorkerClosed, 1}); });
+  };
+  add_input().get();
+  std::future<void> producer = add_input();
+  backlog.take_inputs(*this);
+  EXPECT_EQ(producer.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  backlog.process_queues(*this, 0);
+  producer.get();
+  producer = add_input();
+  inbox.close();
+  producer.get();
+  EXPECT_EQ(inbox.take_inputs().size(), 1);
+}
+
+TEST_F(ConnectionTableTest, MergesTheFramesOfAWorker) {
+  const auto worker = add_worker();
   pb::SchedulerFrame frame;
   frame.add_messages()->mutable_assign();
-  table_.queue_frame({2, frame.SerializeAsString()});
   table_.queue_frame({1, frame.SerializeAsString()});
   frame.mutable_messages(0)->mutable_drop_job();
-  table_.queue_frame({2, frame.SerializeAsString()});
-
-  table_.flush_connections(start_us - 1, std::numeric_limits<TimeUs>::max());
-  EXPECT_EQ(second_worker->count_sent_frames(), 0);
-  table_.flush_connections(get_time_us(), /*deadline_us=*/0);
-  EXPECT_EQ(first_worker->count_sent_frames(), 0);
-  EXPECT_EQ(second_worker->count_sent_frames(), 1);
-  EXPECT_THAT(second_worker->list_sent_kinds(), ElementsAre("assign", "drop_job"));
+  table_.queue_frame({1, frame.SerializeAsString()});
+  EXPECT_EQ(worker->count_sent_frames(), 0);
+  table_.flush_connections();
+  EXPECT_EQ(worker->count_sent_frames(), 1);
+  EXPECT_THAT(worker->list_sent_kinds(), ElementsAre("assign", "drop_job"));
 }
 
 TEST_F(ConnectionTableTest, DisconnectsClientThatSendsRequestBeforeReply) {
@@ -94,7 +144,7 @@ TEST_F(ConnectionTableTest, DisconnectsClientThatSendsRequestBeforeReply) {
   client->deliver_bytes(request);
   table_.queue_frame({1, "reply"});
   for (int count = 0; count < 3; ++count) client->deliver_bytes(request);
-  EXPECT_THAT(events_, ElementsAre("1: request", "1: request", "1: closed"));
+  EXPECT_THAT(take_events(), ElementsAre("1: request", "1: request", "1: closed"));
 }
 
 TEST_F(ConnectionTableTest, SubmitAndItsGraphAreOneRequest) {
@@ -111,20 +161,19 @@ TEST_F(ConnectionTableTest, SubmitAndItsGraphAreOneRequest) {
   table_.send_client_error(1, "invalid graph");
   submit_graph("cd");
   submit_graph("ef");
-  EXPECT_THAT(events_, ElementsAre("1: graph ab", "1: graph cd", "1: closed"));
+  EXPECT_THAT(take_events(), ElementsAre("1: graph ab", "1: graph cd", "1: closed"));
 }
 
 TEST_F(ConnectionTableTest, DisconnectsPeerAboveMaxQueuedBytes) {
-  ConnectionId id = 0;
   for (const PeerRole role : {PeerRole::kClient, PeerRole::kWorker}) {
     const auto peer = add_peer(role);
     peer->set_queued_bytes(ConnectionTable::kMaxQueuedBytes);
-    table_.queue_frame({++id, "frame"});
-    EXPECT_TRUE(table_.has_connection(id));
+    table_.queue_frame({last_id_, "frame"});
+    EXPECT_THAT(take_events(), ElementsAre());
     peer->set_queued_bytes(ConnectionTable::kMaxQueuedBytes + 1);
-    table_.queue_frame({id, "frame"});
+    table_.queue_frame({last_id_, "frame"});
+    EXPECT_THAT(take_events(), ElementsAre(fmt::format("{}: closed", last_id_)));
   }
-  EXPECT_THAT(events_, ElementsAre("1: closed", "2: closed"));
 }
 
 TEST(FramePrefixTest, TruncatedMessageHasNoFieldNumber) {

@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "fake_connection.h"
 #include "journal/local_journal.h"
+#include "net/periodic_timer.h"
 #include "scheduler/core/policy.h"
 #include "server/state_directory.h"
 
@@ -41,10 +42,23 @@ class DeferringPolicy : public Policy {
   std::function<void()> on_turn_;
 };
 
+// Returns once the I/O thread has handled and flushed the frames that were released before this call.
+std::vector<std::string> list_flushed_kinds(const FakeConnection& connection) {
+  connection.run_on_owner([] {});
+  return connection.list_sent_kinds();
+}
+
+OutgoingFrame make_frame(const std::string& message_text) {
+  pb::SchedulerFrame frame;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(message_text, frame.add_messages()));
+  return {1, frame.SerializeAsString()};
+}
+
 class EventLoopTest : public testing::Test {
  protected:
   void TearDown() override {
     loop_.reset();
+    peers_.reset();
     EXPECT_TRUE(remove_recursively(directory_).ok());
   }
 
@@ -52,41 +66,38 @@ class EventLoopTest : public testing::Test {
     ASSERT_TRUE(make_directories(directory_).ok());
     scheduler_.emplace(SchedulerOptions{.lease_us = lease_us, .make_policy = std::move(make_policy)});
     Segment segment = restore_scheduler(directory_ / "journal", graphs_, *scheduler_).value();
-    const auto open_journal = [&](std::function<void()> notify) {
-      return std::make_unique<LocalJournal>(graphs_, std::move(segment), JournalOptions{}, std::move(notify));
+    const auto open_journal = [&](ProgressCallback on_progress) {
+      return std::make_unique<LocalJournal>(graphs_, std::move(segment), journal_options_, std::move(on_progress));
     };
-    loop_.emplace(io_context_, *scheduler_, open_journal, lease_us);
+    peers_.emplace(io_context_, scheduler_->get_cluster_id(), lease_us);
+    loop_.emplace(io_context_, *scheduler_, *peers_, open_journal, lease_us);
   }
 
   std::shared_ptr<FakeConnection> add_connection() {
     const auto connection = std::make_shared<FakeConnection>();
-    loop_->add_connection(connection);
+    peers_->io_threads.add_connection(*connection);
     return connection;
   }
 
-  // Calls `step` from the loop until it returns false, and then stops the loop. With interval_us=0, a handler is always
-  // ready, as if the sockets never ran out of input.
-  void repeat_step(std::function<bool()> step, const TimeUs& interval_us) {
-    const auto run_step = [this, step = std::move(step), &interval_us](auto...) {
-      step() ? repeat_step(step, interval_us) : loop_->request_stop();
-    };
-    if (interval_us == 0) {
-      asio::post(io_context_, run_step);
-      return;
-    }
-    timer_.expires_after(std::chrono::microseconds(interval_us));
-    timer_.async_wait(run_step);
+  // Runs the loop, and calls `step` from it every millisecond until that returns false.
+  void run_loop_while(const std::function<bool()>& step) {
+    const PeriodicTimer timer(io_context_, kMillisecond, [&] {
+      if (!step()) loop_->request_stop();
+    });
+    ASSERT_TRUE(loop_->run().ok());
   }
 
   const std::filesystem::path directory_ = testing::TempDir() + "event-loop-test-" + generate_random_hex(8);
   asio::io_context io_context_{1};
-  asio::steady_timer timer_{io_context_};
   GraphStore graphs_{directory_ / "graphs"};
   std::optional<Scheduler> scheduler_;
+  JournalOptions journal_options_;
+  std::optional<PeerChannels> peers_;
   std::optional<EventLoop> loop_;
 };
 
 TEST_F(EventLoopTest, HeartbeatAckOvertakesFramesThatWaitForJournal) {
+  journal_options_.fsync_delay_us = 100 * kMillisecond;
   create_loop(60 * kSecond);
   const auto worker = add_connection();
   // The Hello and the heartbeat share the first turn, so the Welcome waits for a record that is not durable yet.
@@ -94,7 +105,23 @@ TEST_F(EventLoopTest, HeartbeatAckOvertakesFramesThatWaitForJournal) {
   worker->deliver_frame(kHeartbeat);
   asio::post(io_context_, [this] { loop_->request_stop(); });
   ASSERT_TRUE(loop_->run().ok());
-  EXPECT_THAT(worker->list_sent_kinds(), ElementsAre("heartbeat_ack", "welcome"));
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack", "welcome"));
+}
+
+TEST_F(EventLoopTest, FramesWaitForTheirRecordAndTheirTicket) {
+  IoThreads& threads = peers_.emplace(io_context_, 1, kSecond).io_threads;
+  const auto worker = add_connection();
+  threads.queue_frames({make_frame("assign {}")}, {.durable_position = 1, .confirmed_ticket = 1});
+  threads.queue_heartbeat_acks({make_frame("heartbeat_ack {}")}, /*ticket=*/1);
+  threads.queue_frames({make_frame("drop_job {}")}, {.durable_position = 1, .confirmed_ticket = 2});
+  threads.queue_frames({make_frame("shutdown {}")}, {.durable_position = 2, .confirmed_ticket = 2});
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre());
+  threads.release_frames({.durable_position = 0, .confirmed_ticket = 1});
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack"));
+  threads.release_frames({.durable_position = 1, .confirmed_ticket = 1});
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack", "assign"));
+  threads.release_frames({.durable_position = 1, .confirmed_ticket = 2});
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack", "assign", "drop_job"));
 }
 
 TEST_F(EventLoopTest, DeferredWorkDelaysNeitherInputNorOutput) {
@@ -102,9 +129,9 @@ TEST_F(EventLoopTest, DeferredWorkDelaysNeitherInputNorOutput) {
   int turn_count = 0;
   // The heartbeat arrives during the second turn. The third one must read it and send its acknowledgement.
   const auto handle_turn = [&] {
-    if (++turn_count == 2) asio::post(io_context_, [&] { worker->deliver_frame(kHeartbeat); });
+    if (++turn_count == 2) worker->deliver_frame(kHeartbeat);
     if (turn_count < 4) return;
-    EXPECT_THAT(worker->list_sent_kinds(), testing::Contains("heartbeat_ack"));
+    EXPECT_THAT(list_flushed_kinds(*worker), testing::Contains("heartbeat_ack"));
     loop_->request_stop();
   };
   create_loop(60 * kSecond, [&](const Commands&) { return std::make_unique<DeferringPolicy>(handle_turn); });
@@ -125,14 +152,15 @@ TEST_F(EventLoopTest, DeclaresNoWorkerLostWhileInputIsUnread) {
     worker->deliver_frame("session_epoch: 1 messages { ready {} }");
   }
   const TimeUs saturated_until_us = get_time_us() + 3 * kLeaseUs;
-  TimeUs interval_us = 0;
-  const auto step = [&] {
-    heard_worker->deliver_frame(kHeartbeat);
-    if (get_time_us() > saturated_until_us) interval_us = kMillisecond;
-    return scheduler_->get_metrics().lost_worker_count == 0 && get_time_us() < saturated_until_us + 30 * kSecond;
+  // A handler is always ready on that I/O thread, as if its sockets never ran out of input.
+  std::function<void()> saturate_thread = [&] {
+    if (get_time_us() < saturated_until_us) asio::post(silent_worker->get_io_context(), saturate_thread);
   };
-  repeat_step(step, interval_us);
-  ASSERT_TRUE(loop_->run().ok());
+  saturate_thread();
+  run_loop_while([&] {
+    heard_worker->deliver_frame(kHeartbeat);
+    return scheduler_->get_metrics().lost_worker_count == 0 && get_time_us() < saturated_until_us + 30 * kSecond;
+  });
   EXPECT_GT(get_time_us(), saturated_until_us + kLeaseUs);
   EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
 }

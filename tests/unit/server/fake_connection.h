@@ -2,7 +2,10 @@
 
 #include <google/protobuf/text_format.h>
 
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
 #include <deque>
+#include <future>
 #include <string>
 #include <vector>
 
@@ -18,21 +21,30 @@ inline pb::WorkerFrame parse_worker_frame(const std::string& text) {
   return frame;
 }
 
-// A connection without a socket.
-class FakeConnection final : public Connection {
+// A connection without a socket. A test's thread may deliver frames and read the sent ones while an I/O thread owns it.
+class FakeConnection final : public Connection, public std::enable_shared_from_this<FakeConnection> {
  public:
   explicit FakeConnection(PeerRole role = PeerRole::kWorker) : role_(role) {}
 
-  void deliver_bytes(std::string_view frame) const { callbacks_.on_frame(frame); }
-  void deliver_frame(const std::string& text) const { deliver_bytes(parse_worker_frame(text).SerializeAsString()); }
-  void deliver_close() {
-    close();
-    callbacks_.on_closed(absl::UnavailableError("connection closed by the peer"));
+  void deliver_bytes(std::string_view frame) {
+    run_on_owner([&] { callbacks_.on_frame(frame); });
   }
+  void deliver_frame(const std::string& text) { deliver_bytes(parse_worker_frame(text).SerializeAsString()); }
+  void deliver_close() {
+    run_on_owner([&] { callbacks_.on_closed(absl::UnavailableError("connection closed by the peer")); });
+  }
+  // Calls `function` on the thread that the connection has moved to, if any, and waits for it.
+  void run_on_owner(const std::function<void()>& function) const {
+    if (io_context_ == nullptr) return function();
+    asio::post(*io_context_, std::packaged_task<void()>(function)).get();
+  }
+  asio::io_context& get_io_context() const { return *io_context_; }
   // Returns the field names of the messages that were queued so far.
   std::vector<std::string> list_sent_kinds() const {
     std::vector<std::string> kinds;
-    for (const std::string& payload : sent_frames_) {
+    std::deque<std::string> payloads;
+    run_on_owner([&] { payloads = sent_frames_; });
+    for (const std::string& payload : payloads) {
       pb::SchedulerFrame frame;
       HANDOFF_CHECK(frame.ParseFromString(payload), "size={}", payload.size());
       for (const pb::SchedulerMessage& message : frame.messages()) {
@@ -50,7 +62,10 @@ class FakeConnection final : public Connection {
   absl::Status queue_file_frame(std::string_view, int, uint64_t, size_t) override {
     return absl::UnimplementedError("a control connection sends no files");
   }
-  void move_to(asio::io_context&, std::function<void(std::shared_ptr<Connection>)>) override { close(); }
+  void move_to(asio::io_context& io_context, std::function<void(std::shared_ptr<Connection>)> on_moved) override {
+    io_context_ = &io_context;
+    run_on_owner([&] { on_moved(shared_from_this()); });
+  }
   void flush() override {}
   void close() override { is_open_ = false; }
   void close_after_flush() override { close(); }
@@ -63,6 +78,7 @@ class FakeConnection final : public Connection {
 
  private:
   const PeerRole role_;
+  asio::io_context* io_context_ = nullptr;
   size_t queued_bytes_ = 0;
   ConnectionCallbacks callbacks_;
   std::deque<std::string> sent_frames_;

@@ -17,6 +17,7 @@
 #include "net/access_file.h"
 #include "net/blocking_connection.h"
 #include "net/socket.h"
+#include "protocol/client.pb.h"
 #include "server/connection_table.h"
 
 namespace handoff {

@@ -1,0 +1,63 @@
+// The event loop's end of the inbox: decides in which order the inputs reach the scheduler.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <string>
+
+#include "protocol/client.pb.h"
+#include "protocol/worker.pb.h"
+#include "server/inbox.h"
+
+namespace handoff {
+
+// Receives the decoded input of all connections.
+class InputHandler {
+ public:
+  virtual ~InputHandler() = default;
+
+  virtual void handle_heartbeat(ConnectionId id, const pb::WorkerFrame& frame) = 0;
+  // Any other frame of a worker.
+  virtual void handle_worker_frame(ConnectionId id, const pb::WorkerFrame& frame) = 0;
+  // Any request except `submit`.
+  virtual void handle_client_request(ConnectionId id, const pb::ClientRequest& request) = 0;
+  virtual void handle_graph(ConnectionId id, std::string token, std::string graph_bytes) = 0;
+  // Not called for a connection after stop_receiving.
+  virtual void handle_disconnect(ConnectionId id) = 0;
+};
+
+// Heartbeats and the input of clients reach the handler at once. Hello frames and the other input of workers wait in
+// two queues, which get equal shares of the time: workers that have their Welcome get work while others still join.
+// Not thread-safe.
+class Backlog {
+ public:
+  // `inbox` must outlive this object.
+  explicit Backlog(Inbox& inbox) : inbox_(inbox) {}
+
+  // Empties the inbox.
+  void take_inputs(InputHandler& handler);
+  // Passes at least one entry of each queue to the handler, and more until both are empty or `deadline_us` has passed.
+  void process_queues(InputHandler& handler, TimeUs deadline_us);
+  bool is_empty() const { return hellos_.empty() && reports_.empty(); }
+  // Returns how long the oldest Hello has waited, or 0.
+  TimeUs get_hello_delay_us() const { return hellos_.empty() ? 0 : get_time_us() - hellos_.front().received_at_us; }
+
+  // Drops all further input of the connection.
+  void stop_receiving(ConnectionId id) { is_open_by_connection_.erase(id); }
+  bool has_connection(ConnectionId id) const { return is_open_by_connection_.contains(id); }
+  size_t get_connection_count() const { return is_open_by_connection_.size(); }
+
+ private:
+  void process_queue(std::deque<Input>& queue, InputHandler& handler, TimeUs deadline_us);
+  void process_input(Input& input, InputHandler& handler);
+
+  Inbox& inbox_;
+  // False: the connection has closed, and the handler has not been told yet.
+  absl::flat_hash_map<ConnectionId, bool> is_open_by_connection_;
+  std::deque<Input> hellos_;
+  std::deque<Input> reports_;
+  size_t processed_bytes_ = 0;  // Not yet released in the inbox.
+};
+
+}  // namespace handoff

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "server/backlog.h"
+#include "server/io_threads.h"
+
+namespace handoff {
+
+// The way from the connections of workers and clients to the thread that runs `io_context`, and back.
+struct PeerChannels {
+  PeerChannels(asio::io_context& io_context, uint64_t cluster_id, TimeUs lease_us)
+      : inbox([&io_context] { asio::post(io_context, [] {}); }), io_threads(inbox, cluster_id, lease_us / 20) {}
+
+  Inbox inbox;
+  Backlog backlog{inbox};
+  IoThreads io_threads;
+};
+
+}  // namespace handoff
