@@ -29,7 +29,8 @@ class LeaderLog {
   // The first entry starts the term, at `first_revision`.
   explicit LeaderLog(Revision first_revision) : first_revision_(first_revision), last_revision_(first_revision - 1) {}
 
-  // Precedes the other `add` calls. `graphs` are those that the journal needs at `position`; each has one reference.
+  // Precedes the other `add` calls, except add_ticket. `graphs` are those that the journal needs at `position`; each
+  // has one reference.
   void add_restored_state(uint64_t position, GraphsByToken graphs);
   void add_record(uint64_t position, std::string payload);
   // `ticket` is confirmed once a later entry has been committed. Tickets increase.

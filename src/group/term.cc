@@ -29,10 +29,7 @@ class Term::Journal final : public JournalBackend {
     return appended_position_;
   }
 
-  uint64_t request_ticket(bool is_urgent) override {
-    update_log([ticket = ++last_ticket_, is_urgent](LeaderLog& log) { log.add_ticket(ticket, is_urgent); });
-    return last_ticket_;
-  }
+  uint64_t request_ticket(bool is_urgent) override { return term_->request_ticket(is_urgent); }
 
   JournalProgress get_progress() const override {
     const LeaderProgress progress = read_progress();
@@ -121,7 +118,6 @@ class Term::Journal final : public JournalBackend {
 
   const std::shared_ptr<Term> term_;
   uint64_t appended_position_;
-  uint64_t last_ticket_ = 0;
   std::jthread snapshot_thread_;
 };
 
@@ -134,6 +130,17 @@ std::unique_ptr<JournalBackend> Term::open_journal(GraphsByToken graphs, Progres
     log.add_restored_state(position, std::move(graphs));
   });
   return std::make_unique<Journal>(shared_from_this(), synced_position_);
+}
+
+uint64_t Term::request_ticket(bool is_urgent) {
+  post_update_(shared_from_this(),
+               [ticket = ++last_ticket_, is_urgent](LeaderLog& log) { log.add_ticket(ticket, is_urgent); });
+  return last_ticket_;
+}
+
+uint64_t Term::get_confirmed_ticket() const {
+  const std::lock_guard lock(mutex_);
+  return progress_.confirmed_ticket;
 }
 
 bool Term::has_ended() const {

@@ -36,6 +36,9 @@ class Term : public std::enable_shared_from_this<Term> {
   // Continues the restored journal, which ends there and needs `graphs`. Called once. The journal fails when
   // the term ends.
   std::unique_ptr<JournalBackend> open_journal(GraphsByToken graphs, ProgressCallback on_progress);
+  // As in JournalBackend. These two also work before open_journal, and one thread at a time may call them.
+  uint64_t request_ticket(bool is_urgent);
+  uint64_t get_confirmed_ticket() const;
   bool has_ended() const;
 
   // ---- For the member's thread ----
@@ -51,6 +54,7 @@ class Term : public std::enable_shared_from_this<Term> {
   const uint64_t synced_position_;
   const uint64_t generation_id_;
   const UpdatePoster post_update_;
+  uint64_t last_ticket_ = 0;
   std::function<void(std::shared_ptr<Connection>)> connection_handler_;
   asio::io_context io_context_{1};
   // Without it, the io_context would stop whenever it has no connection and its timer has fired.

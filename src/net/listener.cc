@@ -171,6 +171,7 @@ class ThreadedListener final : public Listener {
 
  private:
   asio::io_context& io_context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
   const std::shared_ptr<AcceptCallback> on_accept_;
   std::deque<ContextThread> threads_;
   std::vector<std::shared_ptr<Listener>> listeners_;  // One per thread.

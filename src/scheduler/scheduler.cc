@@ -30,6 +30,12 @@ absl::Status Scheduler::start(uint64_t new_cluster_id, const GraphLoader& load_g
   return core_->start(new_cluster_id, load_graph);
 }
 
+JournaledSessions Scheduler::copy_sessions() const { return core_->copy_sessions(); }
+
+void Scheduler::record_renewal_of_all_leases() { core_->record_renewal_of_all_leases(); }
+
+uint64_t Scheduler::renew_awaited_lease(const pb::Hello& hello) { return core_->renew_awaited_lease(hello); }
+
 void Scheduler::set_time(TimeUs now, int64_t unix_ms) { core_->set_time(now, unix_ms); }
 
 void Scheduler::handle_tick() { core_->handle_tick(); }

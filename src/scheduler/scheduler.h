@@ -13,6 +13,7 @@
 #include "protocol/client.pb.h"
 #include "protocol/worker.pb.h"
 #include "scheduler/core/effects.h"
+#include "scheduler/core/journaled_sessions.h"
 #include "scheduler/core/metrics.h"
 #include "scheduler/core/options.h"
 
@@ -41,6 +42,14 @@ class Scheduler {
   // Call set_time first. `new_cluster_id` is random and non-zero, and is used only if nothing was restored.
   // Stored graphs that `load_graph` is not asked for are garbage.
   absl::Status start(uint64_t new_cluster_id, const GraphLoader& load_graph);
+
+  // Between the last replay_batch and the end of `start`, the host may renew the leases of these sessions. It must then
+  // call set_time and record_renewal_of_all_leases, before any other event.
+  JournaledSessions copy_sessions() const;
+  void record_renewal_of_all_leases();
+  // For a heartbeat that follows `hello` on its connection, while the host has not passed on `hello` yet. Returns the
+  // epoch of the journaled session whose lease the host may renew, or 0.
+  uint64_t renew_awaited_lease(const pb::Hello& hello);
 
   // `unix_ms` only labels events, so it may jump.
   void set_time(TimeUs now, int64_t unix_ms);

@@ -5,22 +5,44 @@
 #include "base/check.h"
 
 namespace handoff {
+namespace {
 
-void Backlog::take_inputs(InputHandler& handler) {
+OutgoingFrame make_heartbeat_ack(const Input& heartbeat, uint64_t session_epoch) {
+  pb::SchedulerFrame frame;
+  frame.set_session_epoch(session_epoch);
+  frame.add_messages()->mutable_heartbeat_ack()->set_sent_at_us(
+      heartbeat.get_message<pb::WorkerFrame>().messages(0).heartbeat().sent_at_us());
+  return {heartbeat.connection, frame.SerializeAsString()};
+}
+
+}  // namespace
+
+std::vector<OutgoingFrame> Backlog::take_inputs(LeaseRenewer renew_lease) {
+  std::vector<OutgoingFrame> acks;
   for (Input& input : inbox_.take_inputs()) {
-    if (input.kind == Input::Kind::kOpened) is_open_by_connection_[input.connection] = true;
-    if (input.kind == Input::Kind::kWorkerClosed && has_connection(input.connection)) {
-      is_open_by_connection_[input.connection] = false;
-    }
-    if (input.kind == Input::Kind::kHello) {
+    if (input.kind == Input::Kind::kOpened) peers_.try_emplace(input.connection);
+    const auto entry = peers_.find(input.connection);
+    if (entry == peers_.end() || input.kind == Input::Kind::kOpened) {
+      processed_bytes_ += input.memory_bytes;
+    } else if (input.kind == Input::Kind::kHeartbeat && entry->second.waiting_hello != nullptr) {
+      processed_bytes_ += input.memory_bytes;
+      acks.push_back(make_heartbeat_ack(input, renew_lease(*entry->second.waiting_hello)));
+    } else if (input.kind == Input::Kind::kHello) {
+      entry->second.waiting_hello = &input.get_message<pb::Hello>();
       hellos_.push_back(std::move(input));
     } else if (input.kind == Input::Kind::kReports || input.kind == Input::Kind::kWorkerClosed) {
+      entry->second.has_closed = input.kind == Input::Kind::kWorkerClosed;
       reports_.push_back(std::move(input));
     } else {
-      process_input(input, handler);
+      urgent_inputs_.push_back(std::move(input));
     }
   }
   inbox_.release_memory(std::exchange(processed_bytes_, 0));
+  return acks;
+}
+
+void Backlog::process_urgent_inputs(InputHandler& handler) {
+  for (; !urgent_inputs_.empty(); urgent_inputs_.pop_front()) process_input(urgent_inputs_.front(), handler);
 }
 
 void Backlog::process_queues(InputHandler& handler, TimeUs deadline_us) {
@@ -41,14 +63,15 @@ void Backlog::process_queue(std::deque<Input>& queue, InputHandler& handler, Tim
 void Backlog::process_input(Input& input, InputHandler& handler) {
   processed_bytes_ += input.memory_bytes;
   const ConnectionId id = input.connection;
-  const auto entry = is_open_by_connection_.find(id);
-  if (entry == is_open_by_connection_.end()) return;
+  const auto entry = peers_.find(id);
+  if (entry == peers_.end()) return;
   switch (input.kind) {
     case Input::Kind::kOpened:
       return;
     case Input::Kind::kHello: {
+      entry->second.waiting_hello = nullptr;
       // A worker whose Hello has timed out sends another one, and handling both would prolong the overload.
-      if (!entry->second) return;
+      if (entry->second.has_closed) return;
       google::protobuf::Arena arena;
       auto* frame = google::protobuf::Arena::CreateMessage<pb::WorkerFrame>(&arena);
       HANDOFF_CHECK(frame->ParseFromString(input.bytes), "a validated Hello of size={} is invalid", input.bytes.size());
@@ -64,7 +87,7 @@ void Backlog::process_input(Input& input, InputHandler& handler) {
       return handler.handle_graph(id, input.get_message<pb::ClientRequest>().submit().token(), std::move(input.bytes));
     case Input::Kind::kWorkerClosed:
     case Input::Kind::kClientClosed:
-      is_open_by_connection_.erase(entry);
+      peers_.erase(entry);
       return handler.handle_disconnect(id);
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <string>
@@ -27,34 +28,43 @@ class InputHandler {
   virtual void handle_disconnect(ConnectionId id) = 0;
 };
 
-// Heartbeats and the input of clients reach the handler at once. Hello frames and the other input of workers wait in
-// two queues, which get equal shares of the time: workers that have their Welcome get work while others still join.
+// Heartbeats and the input of clients reach the handler first. Hello frames and the other input of workers wait in two
+// queues, which get equal shares of the time: workers that have their Welcome get work while others still join.
 // Not thread-safe.
 class Backlog {
  public:
+  // Returns the epoch of the earlier session whose lease is renewed for the sender of a Hello, or 0.
+  using LeaseRenewer = absl::FunctionRef<uint64_t(const pb::Hello&)>;
+
   // `inbox` must outlive this object.
   explicit Backlog(Inbox& inbox) : inbox_(inbox) {}
 
-  // Empties the inbox.
-  void take_inputs(InputHandler& handler);
+  // Empties the inbox. Returns the acknowledgements of the heartbeats whose connection has a waiting Hello.
+  std::vector<OutgoingFrame> take_inputs(LeaseRenewer renew_lease);
+  void process_urgent_inputs(InputHandler& handler);
   // Passes at least one entry of each queue to the handler, and more until both are empty or `deadline_us` has passed.
   void process_queues(InputHandler& handler, TimeUs deadline_us);
-  bool is_empty() const { return hellos_.empty() && reports_.empty(); }
+  bool is_empty() const { return urgent_inputs_.empty() && hellos_.empty() && reports_.empty(); }
   // Returns how long the oldest Hello has waited, or 0.
   TimeUs get_hello_delay_us() const { return hellos_.empty() ? 0 : get_time_us() - hellos_.front().received_at_us; }
 
   // Drops all further input of the connection.
-  void stop_receiving(ConnectionId id) { is_open_by_connection_.erase(id); }
-  bool has_connection(ConnectionId id) const { return is_open_by_connection_.contains(id); }
-  size_t get_connection_count() const { return is_open_by_connection_.size(); }
+  void stop_receiving(ConnectionId id) { peers_.erase(id); }
+  bool has_connection(ConnectionId id) const { return peers_.contains(id); }
+  size_t get_connection_count() const { return peers_.size(); }
 
  private:
+  struct Peer {
+    bool has_closed = false;                   // The handler has not been told yet.
+    const pb::Hello* waiting_hello = nullptr;  // The message of an entry of `hellos_`.
+  };
+
   void process_queue(std::deque<Input>& queue, InputHandler& handler, TimeUs deadline_us);
   void process_input(Input& input, InputHandler& handler);
 
   Inbox& inbox_;
-  // False: the connection has closed, and the handler has not been told yet.
-  absl::flat_hash_map<ConnectionId, bool> is_open_by_connection_;
+  absl::flat_hash_map<ConnectionId, Peer> peers_;
+  std::deque<Input> urgent_inputs_;
   std::deque<Input> hellos_;
   std::deque<Input> reports_;
   size_t processed_bytes_ = 0;  // Not yet released in the inbox.

@@ -24,6 +24,20 @@ absl::Status parse_message(std::string_view frame, Input& input) {
       fmt::format("a frame of size={} is no {}", frame.size(), Message::descriptor()->name()));
 }
 
+Input make_hello_input(ConnectionId id, const pb::WorkerFrame& frame, std::string_view bytes) {
+  Input input{Input::Kind::kHello, id, std::make_unique<google::protobuf::Arena>()};
+  const pb::Hello& hello = frame.messages(0).hello();
+  auto* const identity = google::protobuf::Arena::CreateMessage<pb::Hello>(input.arena.get());
+  identity->set_cluster_id(hello.cluster_id());
+  identity->set_journal_position(hello.journal_position());
+  identity->set_worker_id(hello.worker_id());
+  identity->set_incarnation(hello.incarnation());
+  *identity->mutable_job_tokens() = hello.job_tokens();
+  input.message = identity;
+  input.bytes = bytes;
+  return input;
+}
+
 absl::Status check_submit(const pb::ClientRequest& request) {
   if (request.protocol_version() != kProtocolVersion) {
     return absl::InvalidArgumentError(fmt::format("the client has protocol_version={}, and the scheduler has {}",
@@ -135,7 +149,7 @@ absl::Status ConnectionTable::receive_worker_frame(ConnectionId id, std::string_
 absl::Status ConnectionTable::add_worker_input(Input::Kind kind, ConnectionId id, std::string_view frame) {
   Input input{kind, id};
   HANDOFF_RETURN_IF_ERROR(parse_message<pb::WorkerFrame>(frame, input));
-  if (kind == Input::Kind::kHello) input = {.kind = kind, .connection = id, .bytes = std::string(frame)};
+  if (kind == Input::Kind::kHello) input = make_hello_input(id, input.get_message<pb::WorkerFrame>(), frame);
   inbox_.add_input(std::move(input));
   return absl::OkStatus();
 }

@@ -149,7 +149,14 @@ void EventLoop::take_inputs() {
   while (has_handlers && get_time_us() < deadline_us) has_handlers = io_context_.poll_one() > 0;
   // A remaining handler may have a new connection with a Hello.
   if (!has_handlers) read_time_us_ = peers_.io_threads.get_read_time_us();
-  peers_.backlog.take_inputs(*this);
+  std::vector<OutgoingFrame> acks = peers_.backlog.take_inputs([this](const pb::Hello& hello) {
+    begin_event();
+    return scheduler_.renew_awaited_lease(hello);
+  });
+  if (!acks.empty() && status_.ok()) {
+    peers_.io_threads.queue_heartbeat_acks(std::move(acks), journal_->request_ticket(/*is_urgent=*/false));
+  }
+  peers_.backlog.process_urgent_inputs(*this);
 }
 
 void EventLoop::record_turn_times(TimeUs start_us, TimeUs effects_time_us) {

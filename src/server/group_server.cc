@@ -96,16 +96,25 @@ absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<
   SchedulerOptions scheduler_options = options.scheduler;
   scheduler_options.generation_id = term.get_generation_id();
   Scheduler scheduler(scheduler_options);
+  std::optional<PeerChannels> peers;
+  term.set_connection_handler(
+      [&](const std::shared_ptr<Connection>& peer) { peers->io_threads.add_connection(*peer); });
+  const auto start_keeper = [&](uint64_t cluster_id, JournaledSessions sessions) {
+    peers.emplace(term.get_io_context(), cluster_id, options.scheduler.lease_us);
+    return LeaseKeeper(
+        term.get_io_context(), *peers, std::move(sessions),
+        {[&] { return term.request_ticket(/*is_urgent=*/false); }, [&] { return term.get_confirmed_ticket(); }});
+  };
   HANDOFF_ASSIGN_OR_RETURN(
       GraphsByToken needed_graphs,
-      restore_leader(options.state_directory, term.get_synced_position(), std::move(graphs), scheduler));
+      restore_leader(options.state_directory, term.get_synced_position(), std::move(graphs), scheduler, start_keeper));
   const auto open_journal = [&](ProgressCallback on_progress) {
     return term.open_journal(std::move(needed_graphs), std::move(on_progress));
   };
-  PeerChannels peers(term.get_io_context(), scheduler.get_cluster_id(), options.scheduler.lease_us);
-  EventLoop loop(term.get_io_context(), scheduler, peers, open_journal, options.scheduler.lease_us,
+  EventLoop loop(term.get_io_context(), scheduler, *peers, open_journal, options.scheduler.lease_us,
                  options.sync_each_record);
-  term.set_connection_handler([&](const std::shared_ptr<Connection>& peer) { peers.io_threads.add_connection(*peer); });
+  const PeriodicTimer heartbeat_timer(term.get_io_context(), MemberService::kHeartbeatIntervalUs,
+                                      [&] { service.report_heartbeat(); });
   sampler.set_requester(make_sample_requester(term.get_io_context(), scheduler, loop));
   service.set_event_loop_running(true);
   const absl::Status status = loop.run();
@@ -164,8 +173,6 @@ absl::Status run_member(const ServerOptions& options, const Access& access) {
     };
     HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term(run_idle_work));
     if (!term) return absl::OkStatus();
-    const PeriodicTimer heartbeat_timer(term->get_io_context(), MemberService::kHeartbeatIntervalUs,
-                                        [&] { service->report_heartbeat(); });
     const absl::Status status = run_term(options, *term, std::move(graphs), *service, sampler);
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
     if (term->has_ended()) continue;

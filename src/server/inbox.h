@@ -20,7 +20,7 @@ namespace handoff {
 struct Input {
   enum class Kind : uint8_t {
     kOpened,        // The first event of every connection.
-    kHello,         // `bytes` is a valid WorkerFrame. It waits unparsed, which takes a quarter of the memory.
+    kHello,         // `bytes` is a WorkerFrame, which is smaller unparsed. The message is a Hello with its ids.
     kHeartbeat,     // The message is a WorkerFrame with only a heartbeat.
     kReports,       // The message is any other WorkerFrame.
     kRequest,       // The message is a ClientRequest other than `submit`.

@@ -32,20 +32,24 @@ absl::Status run_single_scheduler(const ServerOptions& options, const Access& ac
   std::optional<EventLoop> loop;
   std::optional<SingleAnnouncer> announcer;
 
-  // During the restore, connections wait in the queue of the io_context.
+  // Until the journal has been replayed, connections wait in the queue of the io_context.
   const auto add_connection = [&](std::shared_ptr<Connection> peer) {
-    peer->get_role() == PeerRole::kMember ? announcer->add_connection(std::move(peer))
-                                          : peers->io_threads.add_connection(*peer);
+    if (peer->get_role() != PeerRole::kMember) return peers->io_threads.add_connection(*peer);
+    if (announcer) announcer->add_connection(std::move(peer));
+  };
+  const auto start_keeper = [&](uint64_t cluster_id, JournaledSessions sessions) {
+    return LeaseKeeper(io_context, peers.emplace(io_context, cluster_id, options.scheduler.lease_us),
+                       std::move(sessions));
   };
   HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection,
                                                                  get_scheduler_listener_options()));
-  HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
+  HANDOFF_ASSIGN_OR_RETURN(Segment segment,
+                           restore_scheduler(options.state_directory / "journal", graphs, scheduler, start_keeper));
   HANDOFF_RETURN_IF_ERROR(record_single_epoch(options.state_directory, segment.get_next_position() - 1));
   const auto open_journal = [&](ProgressCallback on_progress) {
     const JournalOptions journal_options{options.fsync_delay_us, options.sync_each_record};
     return std::make_unique<LocalJournal>(graphs, std::move(segment), journal_options, std::move(on_progress));
   };
-  peers.emplace(io_context, scheduler.get_cluster_id(), options.scheduler.lease_us);
   loop.emplace(io_context, scheduler, *peers, open_journal, options.scheduler.lease_us, options.sync_each_record);
   announcer.emplace(io_context, loop->get_journal());
   HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard({options.http_address, options.state_directory},

@@ -20,15 +20,22 @@ RecoveryHandlers make_recovery_handlers(Scheduler& scheduler) {
 
 // Starts `scheduler`, whose replay up to `position` began at `start_us`.
 absl::Status start_scheduler(Scheduler& scheduler, uint64_t position, TimeUs start_us,
-                             const Scheduler::GraphLoader& load_graph) {
+                             const Scheduler::GraphLoader& load_graph, const LeaseKeeperFactory& start_keeper) {
   const TimeUs replay_time_us = get_time_us() - start_us;
   size_t graph_count = 0;
   const auto count_and_load_graph = [&](const std::string& token) {
     ++graph_count;
     return load_graph(token);
   };
+  {
+    JournaledSessions sessions = scheduler.copy_sessions();
+    const uint64_t cluster_id = sessions.cluster_id != 0 ? sessions.cluster_id : generate_random_id();
+    const LeaseKeeper keeper = start_keeper(cluster_id, std::move(sessions));
+    scheduler.set_time(get_time_us(), get_unix_time_ms());
+    HANDOFF_RETURN_IF_ERROR(scheduler.start(cluster_id, count_and_load_graph));
+  }
   scheduler.set_time(get_time_us(), get_unix_time_ms());
-  HANDOFF_RETURN_IF_ERROR(scheduler.start(generate_random_id(), count_and_load_graph));
+  scheduler.record_renewal_of_all_leases();
   log_info("restored journal_position={} and graph_count={} in {} (replay {})", position, graph_count,
            format_duration(get_time_us() - start_us), format_duration(replay_time_us));
   return absl::OkStatus();
@@ -43,7 +50,7 @@ absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path&
 }
 
 absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_directory, GraphStore& graphs,
-                                          Scheduler& scheduler) {
+                                          Scheduler& scheduler, const LeaseKeeperFactory& start_keeper) {
   const TimeUs start_us = get_time_us();
   HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(journal_directory, graphs));
   std::set<std::string> live_tokens;
@@ -53,14 +60,17 @@ absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_d
     return loaded.parsed;
   };
   RecoveryHandlers handlers = make_recovery_handlers(scheduler);
-  handlers.verify_state = [&](uint64_t position) { return start_scheduler(scheduler, position, start_us, load_graph); };
+  handlers.verify_state = [&](uint64_t position) {
+    return start_scheduler(scheduler, position, start_us, load_graph, start_keeper);
+  };
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, recover_journal(journal_directory, handlers));
   HANDOFF_RETURN_IF_ERROR(graphs.reset_references(live_tokens));
   return segment;
 }
 
 absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_directory, uint64_t synced_position,
-                                             std::unique_ptr<GraphCache> graphs, Scheduler& scheduler) {
+                                             std::unique_ptr<GraphCache> graphs, Scheduler& scheduler,
+                                             const LeaseKeeperFactory& start_keeper) {
   const TimeUs start_us = get_time_us();
   const std::filesystem::path directory = state_directory / "journal";
   HANDOFF_ASSIGN_OR_RETURN(const uint64_t position, read_journal(directory, make_recovery_handlers(scheduler)));
@@ -75,7 +85,7 @@ absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_
     needed_graphs[token] = loaded.bytes;
     return loaded.parsed;
   };
-  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, position, start_us, load_graph));
+  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, position, start_us, load_graph, start_keeper));
   return needed_graphs;
 }
 

@@ -35,7 +35,8 @@ void Worker::dispatch_event(const Connected& event) {
   if (session_state_ != SessionState::kConnecting) return;
   session_state_ = SessionState::kAwaitingWelcome;
   session_deadline_us_ = context_.now_us + limit_to_lease(kWelcomeTimeoutUs, lease_us_);
-  hello_sent_at_us_ = context_.now_us;
+  handshake_time_us_ = context_.now_us;
+  next_heartbeat_us_ = context_.now_us + limit_to_lease(kWelcomeTimeoutUs, lease_us_) / 10;
 
   pb::WorkerFrame frame;
   pb::Hello* hello = frame.add_messages()->mutable_hello();
@@ -68,7 +69,7 @@ void Worker::dispatch_event(const Connected& event) {
   // The scheduler takes this as the size of the disk. The first heartbeat reports a temporary reduction.
   hello->set_disk_limit_bytes(std::max(get_usable_disk_bytes(), peak_usable_disk_bytes_));
   hello->set_is_ephemeral(context_.config.is_ephemeral);
-  hello->set_sent_at_us(hello_sent_at_us_);
+  hello->set_sent_at_us(handshake_time_us_);
   replicas_.list_inventory(hello);
   attempts_.list_attempts(hello);
   context_.effects.emplace_back(SendFrame{frame.SerializeAsString()});
@@ -105,11 +106,11 @@ void Worker::handle_welcome(const pb::Welcome& welcome, const pb::SchedulerFrame
   backoff_us_ = 0;
   last_close_reason_.clear();
   lease_us_ = static_cast<TimeUs>(welcome.lease_us());
-  lease_deadline_us_ = hello_sent_at_us_ + lease_us_;
+  lease_deadline_us_ = handshake_time_us_ + lease_us_;
   session_deadline_us_ = lease_deadline_us_;
   heartbeat_interval_us_ = std::max(static_cast<TimeUs>(welcome.heartbeat_interval_us()), kMillisecond);
   const bool has_reduced_disk = get_usable_disk_bytes() < peak_usable_disk_bytes_;
-  next_heartbeat_us_ = hello_sent_at_us_ + (has_reduced_disk ? 0 : heartbeat_interval_us_);
+  next_heartbeat_us_ = handshake_time_us_ + (has_reduced_disk ? 0 : heartbeat_interval_us_);
   context_.effects.emplace_back(Log{"connected to the scheduler"});
 
   is_cleaning_ = true;
@@ -130,6 +131,16 @@ void Worker::handle_welcome(const pb::Welcome& welcome, const pb::SchedulerFrame
     if (message.has_fetch()) download_ids.insert(from_proto(message.fetch().id()));
   }
   replicas_.keep_only(collect_ids<ObjectId>(welcome.kept_replicas()), download_ids);
+}
+
+// The scheduler has the Hello and has not handled it yet, because it is restoring its jobs or has many to handle.
+void Worker::handle_early_ack(const pb::HeartbeatAck& ack, uint64_t session_epoch) {
+  handshake_time_us_ = std::max(handshake_time_us_, ack.sent_at_us());
+  session_deadline_us_ = handshake_time_us_ + limit_to_lease(kWelcomeTimeoutUs, lease_us_);
+  // Once the lease has lapsed, only a Welcome can tell which attempts may continue.
+  if (session_epoch == session_epoch_ && context_.now_us < lease_deadline_us_) {
+    lease_deadline_us_ = std::max(lease_deadline_us_, ack.sent_at_us() + lease_us_);
+  }
 }
 
 void Worker::handle_refusal(const pb::Refusal& refusal) {
@@ -165,10 +176,18 @@ void Worker::advance_session() {
   if (std::exchange(applied_lease_, lease) != lease) context_.effects.emplace_back(lease);
 }
 
+void Worker::send_early_heartbeat() {
+  if (session_state_ != SessionState::kAwaitingWelcome || context_.now_us < next_heartbeat_us_) return;
+  next_heartbeat_us_ = context_.now_us + limit_to_lease(kWelcomeTimeoutUs, lease_us_) / 10;
+  pb::WorkerFrame frame;
+  frame.add_messages()->mutable_heartbeat()->set_sent_at_us(context_.now_us);
+  context_.effects.emplace_back(SendFrame{frame.SerializeAsString()});
+}
+
 void Worker::send_frame() {
   if (session_state_ < SessionState::kWelcomed) {
     context_.reports.Clear();
-    return;
+    return send_early_heartbeat();
   }
   pb::WorkerFrame frame;
   frame.set_session_epoch(session_epoch_);
@@ -184,7 +203,7 @@ void Worker::send_frame() {
     heartbeat->set_is_idle(context_.now_us >= get_idle_deadline());
     heartbeat->set_busy_us(statistics_.busy_us);
     heartbeat->set_lifetime_us(get_lifetime());
-    if (is_cleaning_ && context_.now_us - hello_sent_at_us_ < kMaxCleanupUs)
+    if (is_cleaning_ && context_.now_us - handshake_time_us_ < kMaxCleanupUs)
       heartbeat->set_removed_entry_count(statistics_.removed_entry_count);
     // The scheduler counts a deleted replica as free at once.
     replicas_.mark_overdue_deletes();

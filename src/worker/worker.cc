@@ -87,7 +87,7 @@ TimeUs Worker::get_next_deadline() const {
   if (run_state_ == RunState::kExited) return kNever;
   TimeUs deadline_us =
       std::min({session_deadline_us_, replicas_.get_next_deadline(), orders_.get_next_deadline(), drain_exit_us_});
-  if (session_state_ >= SessionState::kWelcomed) deadline_us = std::min(deadline_us, next_heartbeat_us_);
+  if (session_state_ >= SessionState::kAwaitingWelcome) deadline_us = std::min(deadline_us, next_heartbeat_us_);
   if (context_.now_us < applied_lease_.deadline_us) deadline_us = std::min(deadline_us, attempts_.get_next_deadline());
   if (session_state_ == SessionState::kReady && context_.reports.messages_size() > 0) {
     deadline_us = std::min(deadline_us, next_report_us_);
@@ -106,6 +106,8 @@ void Worker::dispatch_event(FrameReceived event) {
   for (pb::SchedulerMessage& message : *event.frame.mutable_messages()) {
     if (session_state_ == SessionState::kAwaitingWelcome && message.has_welcome()) {
       handle_welcome(message.welcome(), event.frame);
+    } else if (session_state_ == SessionState::kAwaitingWelcome && message.has_heartbeat_ack()) {
+      handle_early_ack(message.heartbeat_ack(), event.frame.session_epoch());
     } else if (session_state_ >= SessionState::kAwaitingWelcome && message.has_refusal()) {
       handle_refusal(message.refusal());
     } else if (session_state_ >= SessionState::kWelcomed && event.frame.session_epoch() == session_epoch_) {

@@ -83,9 +83,11 @@ class Worker {
   void dispatch_event(DiskProbed event);
   bool is_disk_hung() const;
   void handle_welcome(const pb::Welcome& welcome, const pb::SchedulerFrame& frame);
+  void handle_early_ack(const pb::HeartbeatAck& ack, uint64_t session_epoch);
   void handle_refusal(const pb::Refusal& refusal);
   void close_session(const std::string& reason);
   void advance_session();
+  void send_early_heartbeat();
   void send_frame();
   uint64_t get_usable_disk_bytes() const;
 
@@ -106,7 +108,7 @@ class Worker {
   uint64_t connect_count_ = 0;
   std::string last_close_reason_;
   uint64_t session_epoch_ = 0;
-  TimeUs hello_sent_at_us_ = 0;
+  TimeUs handshake_time_us_ = 0;  // When it sent its Hello, or the last heartbeat that was acknowledged before Welcome.
   TimeUs lease_us_ = 0;
   TimeUs heartbeat_interval_us_ = 0;
   TimeUs next_heartbeat_us_ = 0;

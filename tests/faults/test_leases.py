@@ -1,7 +1,9 @@
 """Promise 5: cut links, hung processes, clock jumps and scheduler outages pause work and never duplicate it."""
 
+import fcntl
 import os
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -89,6 +91,22 @@ def test_scheduler_outage_of_several_leases_freezes_tasks_without_timeouts(clust
     finish_without_reruns(cluster, workload, gate)
     times = cluster.list_attempts("consumer")[0].activity_times
     assert max(later - earlier for earlier, later in zip(times, times[1:], strict=False)) > 5 * LEASE_SECONDS
+
+
+def test_lease_does_not_lapse_during_a_restore_that_outlasts_it(cluster, workload, gate):
+    start_busy_worker(cluster, workload, gate)
+    [graph_path] = (cluster.state_directory / "graphs").iterdir()
+    cluster.kill_scheduler()
+    with graph_path.open() as graph:
+        # The scheduler's open(2) blocks until this file is closed. Its notification is a signal that Python ignores.
+        fcntl.fcntl(graph, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(graph, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        threading.Timer(3 * LEASE_SECONDS, graph.close).start()
+        cluster.start_scheduler()
+        assert graph.closed
+    finish_without_reruns(cluster, workload, gate)
+    times = cluster.list_attempts("consumer")[0].activity_times
+    assert max(later - earlier for earlier, later in zip(times, times[1:], strict=False)) < LEASE_SECONDS
 
 
 def begin_outage_of_two_leases(cluster):

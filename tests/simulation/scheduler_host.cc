@@ -184,6 +184,8 @@ void SchedulerHost::queue_report(Action action) {
 void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worker, const std::string& payload) {
   pb::WorkerFrame frame;
   SIMULATION_EXPECT(frame.ParseFromString(payload), "the scheduler cannot parse a frame of w{}", worker);
+  // This host handles a Hello at once, and the scheduler then ignores the heartbeats that precede the Welcome.
+  if (frame.session_epoch() == 0 && frame.messages(0).has_heartbeat()) return;
   if (frame.messages(0).has_hello() || (world_.get_time() >= backlog_until_ && backlog_.empty())) {
     return handle_worker_frame(connection, worker, frame);
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/client.pb.h"
+#include "scheduler/core/journaled_sessions.h"
 #include "scheduler/core/policy.h"
 #include "scheduler/core/takeover.h"
 
@@ -20,6 +21,9 @@ class Core {
   absl::Status restore_snapshot(std::string_view snapshot, uint64_t journal_position);
   absl::Status replay_batch(std::string_view journal_batch);
   absl::Status start(uint64_t new_cluster_id, const GraphLoader& load_graph);
+  JournaledSessions copy_sessions() const;
+  void record_renewal_of_all_leases();
+  uint64_t renew_awaited_lease(const pb::Hello& hello);
   void set_time(TimeUs now, int64_t unix_ms);
   void handle_tick();
   void handle_worker_frame(ConnectionId connection, const pb::WorkerFrame& frame);

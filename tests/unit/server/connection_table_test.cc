@@ -16,6 +16,8 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr auto renew_no_lease = [](const pb::Hello&) -> uint64_t { return 0; };
+
 class ConnectionTableTest : public testing::Test, public InputHandler {
  protected:
   std::shared_ptr<FakeConnection> add_peer(PeerRole role) {
@@ -25,12 +27,16 @@ class ConnectionTableTest : public testing::Test, public InputHandler {
   }
   std::shared_ptr<FakeConnection> add_worker() { return add_peer(PeerRole::kWorker); }
 
+  void process_urgent_inputs() {
+    EXPECT_THAT(backlog_.take_inputs(renew_no_lease), testing::IsEmpty());
+    backlog_.process_urgent_inputs(*this);
+  }
   std::vector<std::string> take_urgent_events() {
-    backlog_.take_inputs(*this);
+    process_urgent_inputs();
     return std::exchange(events_, {});
   }
   std::vector<std::string> take_events(TimeUs deadline_us = std::numeric_limits<TimeUs>::max()) {
-    backlog_.take_inputs(*this);
+    process_urgent_inputs();
     backlog_.process_queues(*this, deadline_us);
     return std::exchange(events_, {});
   }
@@ -85,6 +91,21 @@ TEST_F(ConnectionTableTest, NeitherHellosNorReportsStarve) {
               ElementsAre("2: messages { hello { cpus: 1 } }", "1: session_epoch: 1 messages { ready { } }"));
 }
 
+TEST_F(ConnectionTableTest, AcknowledgesHeartbeatsItselfOnlyWhileTheirHelloWaits) {
+  const auto worker = add_worker();
+  worker->deliver_frame("messages { hello { worker_id: 7 } }");
+  worker->deliver_frame("messages { heartbeat { sent_at_us: 1 } }");
+  const std::vector<OutgoingFrame> acks =
+      backlog_.take_inputs([](const pb::Hello& hello) { return hello.worker_id(); });
+  ASSERT_EQ(acks.size(), 1);
+  pb::SchedulerFrame ack;
+  ASSERT_TRUE(ack.ParseFromString(acks[0].payload));
+  EXPECT_EQ(ack.ShortDebugString(), "session_epoch: 7 messages { heartbeat_ack { sent_at_us: 1 } }");
+  EXPECT_THAT(take_events(), ElementsAre("1: messages { hello { worker_id: 7 } }"));
+  worker->deliver_frame("messages { heartbeat { sent_at_us: 2 } }");
+  EXPECT_THAT(take_events(), ElementsAre("1: messages { heartbeat { sent_at_us: 2 } }"));
+}
+
 TEST_F(ConnectionTableTest, OnlyInputOtherThanHeartbeatsWakesTheLoop) {
   const auto worker = add_worker();
   worker->deliver_frame("session_epoch: 1 messages { heartbeat { sent_at_us: 1 } }");
@@ -113,9 +134,11 @@ TEST_F(ConnectionTableTest, FullInboxBlocksItsProducerUntilInputIsProcessed) {
   const auto add_input = [&] {
     return std::async(std::launch::async, [&] { inbox.add_input({Input::Kind::kWorkerClosed, 1}); });
   };
+  inbox.add_input({Input::Kind::kOpened, 1});
+  backlog.take_inputs(renew_no_lease);
   add_input().get();
   std::future<void> producer = add_input();
-  backlog.take_inputs(*this);
+  backlog.take_inputs(renew_no_lease);
   EXPECT_EQ(producer.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
   backlog.process_queues(*this, 0);
   producer.get();

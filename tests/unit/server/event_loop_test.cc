@@ -65,11 +65,13 @@ class EventLoopTest : public testing::Test {
   void create_loop(TimeUs lease_us, PolicyFactory make_policy = nullptr) {
     ASSERT_TRUE(make_directories(directory_).ok());
     scheduler_.emplace(SchedulerOptions{.lease_us = lease_us, .make_policy = std::move(make_policy)});
-    Segment segment = restore_scheduler(directory_ / "journal", graphs_, *scheduler_).value();
+    const auto start_keeper = [&](uint64_t cluster_id, JournaledSessions sessions) {
+      return LeaseKeeper(io_context_, peers_.emplace(io_context_, cluster_id, lease_us), std::move(sessions));
+    };
+    Segment segment = restore_scheduler(directory_ / "journal", graphs_, *scheduler_, start_keeper).value();
     const auto open_journal = [&](ProgressCallback on_progress) {
       return std::make_unique<LocalJournal>(graphs_, std::move(segment), journal_options_, std::move(on_progress));
     };
-    peers_.emplace(io_context_, scheduler_->get_cluster_id(), lease_us);
     loop_.emplace(io_context_, *scheduler_, *peers_, open_journal, lease_us);
   }
 
@@ -122,6 +124,76 @@ TEST_F(EventLoopTest, FramesWaitForTheirRecordAndTheirTicket) {
   EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack", "assign"));
   threads.release_frames({.durable_position = 1, .confirmed_ticket = 2});
   EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack", "assign", "drop_job"));
+}
+
+TEST_F(EventLoopTest, LeaseKeeperAcknowledgesAHeartbeatOnlyOnceItsTicketIsConfirmed) {
+  peers_.emplace(io_context_, 1, kSecond);
+  const auto worker = add_connection();
+  std::atomic<uint64_t> confirmed_ticket = 0;
+  std::atomic<int> poll_count = 0;
+  const auto wait_for_polls = [&] {
+    for (const int end_count = poll_count + 3; poll_count < end_count;) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  };
+  const auto get_confirmed_ticket = [&] {
+    ++poll_count;
+    return confirmed_ticket.load();
+  };
+  const LeaseKeeper keeper(io_context_, *peers_, {.epochs = {{1, 5}}}, {[] { return 1; }, get_confirmed_ticket});
+  worker->deliver_frame(make_hello(1));
+  worker->deliver_frame("messages { heartbeat { sent_at_us: 1 } }");
+  wait_for_polls();
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre());
+  confirmed_ticket = 1;
+  wait_for_polls();
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack"));
+}
+
+TEST(JournaledSessionsTest, HasNoEpochForAWorkerOfAnotherJournal) {
+  const JournaledSessions sessions{.cluster_id = 7, .journal_position = 10, .epochs = {{1, 5}}};
+  const auto find_epoch = [&](const std::string& fields) {
+    return sessions.find_epoch(parse_worker_frame("messages { hello { " + fields + " } }").messages(0).hello());
+  };
+  EXPECT_EQ(find_epoch("cluster_id: 7 journal_position: 10 worker_id: 1"), 5);
+  EXPECT_EQ(find_epoch("cluster_id: 8 journal_position: 10 worker_id: 1"), 0);
+  EXPECT_EQ(find_epoch("cluster_id: 7 journal_position: 11 worker_id: 1"), 0);
+  EXPECT_EQ(find_epoch("cluster_id: 7 journal_position: 10 worker_id: 2"), 0);
+}
+
+TEST(LeaseRenewalTest, AwaitedWorkerIsLostOnlyAfterItsRenewedLease) {
+  constexpr TimeUs kLeaseUs = 10 * kSecond;
+  const auto load_no_graph = [](const std::string&) { return absl::NotFoundError("no graph"); };
+  const auto connect_worker = [](Scheduler& scheduler, uint64_t id) {
+    scheduler.handle_worker_frame(id, parse_worker_frame(make_hello(id)));
+  };
+  Scheduler earlier({.lease_us = kLeaseUs});
+  ASSERT_TRUE(earlier.start(7, load_no_graph).ok());
+  connect_worker(earlier, 1);
+  earlier.handle_worker_frame(1, parse_worker_frame("session_epoch: 1 messages { ready {} }"));
+  // The worker still counts with the earlier, longer lease.
+  Scheduler scheduler({.lease_us = kLeaseUs / 10});
+  ASSERT_TRUE(scheduler.replay_batch(earlier.take_effects().journal_batch).ok());
+  ASSERT_TRUE(scheduler.start(8, load_no_graph).ok());
+  connect_worker(scheduler, 2);
+  pb::Hello hello = parse_worker_frame(make_hello(1)).messages(0).hello();
+  EXPECT_EQ(scheduler.renew_awaited_lease(hello), 0);
+  hello.set_cluster_id(7);
+
+  constexpr TimeUs kLastRenewalUs = 3 * kLeaseUs;
+  TimeUs now_us = 0;
+  for (; scheduler.get_metrics().lost_worker_count == 0 && now_us < 10 * kLeaseUs;
+       now_us += Scheduler::kTickIntervalUs) {
+    scheduler.set_time(now_us, 0);
+    if (now_us <= kLastRenewalUs) {
+      EXPECT_EQ(scheduler.renew_awaited_lease(hello), 1);
+    }
+    scheduler.handle_worker_frame(2, parse_worker_frame("session_epoch: 1 messages { ready {} }"));
+    scheduler.handle_tick();
+    scheduler.take_effects();
+  }
+  EXPECT_NEAR(now_us, kLastRenewalUs + get_loss_timeout(kLeaseUs), kLeaseUs / 10);
+  EXPECT_EQ(scheduler.renew_awaited_lease(hello), 0);
 }
 
 TEST_F(EventLoopTest, DeferredWorkDelaysNeitherInputNorOutput) {

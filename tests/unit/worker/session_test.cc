@@ -137,6 +137,35 @@ TEST_F(SessionTest, KillsAttemptThatIsNotResumedBeforeThawing) {
   EXPECT_EQ(post_event(SandboxRemoved{1}), (Lines{"SetLease", "ready"}));
 }
 
+TEST_F(SessionTest, AckBeforeWelcomeExtendsOnlyTheRunningLeaseOfItsSession) {
+  struct TestCase {
+    std::string_view name;
+    TimeUs outage_us;
+    uint64_t ack_epoch;
+    bool is_extended;
+  };
+  const TestCase test_cases[] = {{"running lease", kSecond, kEpoch, true},
+                                 {"lapsed lease", kLeaseUs - kSecond, kEpoch, false},
+                                 {"unknown session", kSecond, 0, false},
+                                 {"later session", kSecond, kEpoch + 1, false}};
+  for (const auto& [name, outage_us, ack_epoch, is_extended] : test_cases) {
+    SCOPED_TRACE(name);
+    start_session();
+    const TimeUs deadline_us = last_lease_.deadline_us;
+    post_event(Disconnected{});
+    advance_time(outage_us);
+    post_event(Connected{});
+    // The handshake outlasts its timeout, because each heartbeat is acknowledged.
+    for (int count = 0; count < 20; ++count) {
+      EXPECT_EQ(advance_time(kSecond), Lines{"heartbeat"});
+      send_message(fmt::format("heartbeat_ack {{ sent_at_us: {} }}", now_us_), ack_epoch);
+      EXPECT_EQ(last_lease_.deadline_us, is_extended ? now_us_ + kLeaseUs : deadline_us);
+    }
+    send_welcome();
+    EXPECT_EQ(last_lease_.deadline_us, now_us_ + kLeaseUs);
+  }
+}
+
 TEST_F(SessionTest, TimeoutExcludesFrozenTime) {
   start_session();
   start_task(1, "timeout_ms: 12000");
