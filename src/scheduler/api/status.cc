@@ -39,6 +39,7 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
     status->add_notes(fmt::format("{} tasks fit no connected worker: {}", count, describe_unfit_task(core, job, task)));
   }
   if (std::string note = core.describe_protection_wait(job); !note.empty()) status->add_notes(std::move(note));
+  if (std::string note = policy.describe_risk(job); !note.empty()) status->add_notes(std::move(note));
   if (!job.stall.note.empty()) status->add_notes(job.stall.note);
   if (const std::vector<std::string> names = core.list_absent_workers();
       !names.empty() && job.assigned_cpus == 0 && job.counts.open_task_count > 0) {

@@ -13,6 +13,7 @@
 #include "scheduler/core/health.h"
 #include "scheduler/core/imports.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/loss_evidence.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/shortage.h"
@@ -138,11 +139,11 @@ bool is_last_attempt(uint64_t loss_count, uint64_t max_loss_count) {
 }
 
 // Requeues the task without using a retry. But it may be what makes its workers exit, as by a shutdown of the machine.
-void discard_attempt(State& state, Job& job, TaskIndex task, const WorkerEntry& worker, const pb::AttemptExit& exit) {
+void discard_attempt(State& state, Job& job, TaskIndex task, const WorkerEntry& worker, bool was_signaled) {
   const uint64_t max_signal_count = std::min<uint64_t>(uint64_t{2} * state.options.max_worker_losses, UINT8_MAX);
-  const bool was_signaled = exit.outcome() == pb::OUTCOME_KILLED && exit.follows_signal() && has_command(job, task);
   Task& entry = job.tasks[task];
-  if (!was_signaled || ++entry.signal_count < max_signal_count) {
+  if (was_signaled) entry.signal_count = weigh_signal(state, job, task, worker);
+  if (!was_signaled || entry.signal_count < max_signal_count) {
     entry.is_exclusive |= is_last_attempt(entry.signal_count, max_signal_count);
     return requeue_task(state, job, task, job.get_row(task));
   }
@@ -371,6 +372,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     case Verdict::kCommit:
       if (!has_command(job, task)) totals.set_bytes_imported(totals.bytes_imported() + output_bytes);
       record_attempt_success(state, job, task, worker);
+      state.losses.interruptions.erase(job.get_key(task));
       state.notify_change({Change::kTaskCommitted, job.get_key(task), worker.index, kNone, 0, run_time_us, delay_us});
       return commit_attempt(state, job, task, worker, report);
     case Verdict::kNoSpace:
@@ -388,8 +390,13 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
       return requeue_task(state, job, task, job.get_row(task));
     case Verdict::kFailure:
       return handle_failure(state, job, task, worker, report, reserved_bytes);
-    default:
-      return discard_attempt(state, job, task, worker, report.exit());
+    default: {
+      const bool was_killed = report.exit().outcome() == pb::OUTCOME_KILLED && has_command(job, task);
+      const bool was_signaled = was_killed && report.exit().follows_signal();
+      if (was_signaled || (was_killed && worker.record.is_draining()))
+        record_interruption(state, job, task, run_time_us);
+      return discard_attempt(state, job, task, worker, was_signaled);
+    }
   }
 }
 
@@ -414,11 +421,17 @@ void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool count
   const TaskIndex task = get_index(attempt_key);
   const Attempt& attempt = worker.attempts.at(attempt_key);
   TaskRow row = job.get_row(task);
-  counts_against_task &= has_command(job, task);
-  row.loss_count += counts_against_task && attempt.started_at != 0 && attempt.deferred_report == nullptr ? 1 : 0;
+  const TimeUs started_at = attempt.started_at;
+  counts_against_task &= has_command(job, task) && attempt.started_at != 0 && attempt.deferred_report == nullptr;
   unregister_attempt(state, job, task, worker);
   add_job_event(state, job, "worker_lost", task,
                 fmt::format("attempt {} was lost with worker {}", row.attempt_count, worker.get_name()));
+  if (counts_against_task) {
+    record_interruption(state, job, task, worker.last_heard_at - started_at);
+    // A worker that has announced its exit was not taken down by surprise.
+    if (worker.is_stopping()) return discard_attempt(state, job, task, worker, worker.was_signaled);
+    row.loss_count = weigh_loss(state, job, task, worker, started_at);
+  }
   job.tasks[task].is_exclusive |= is_last_attempt(row.loss_count, state.options.max_worker_losses);
   if (row.loss_count < state.options.max_worker_losses) return requeue_task(state, job, task, row);
   fail_task(state, job, task, row,

@@ -25,7 +25,8 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
 void review_deferred_reports(State& state);
 // Ends an attempt that the worker never received.
 void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key);
-// Ends an attempt whose worker is gone. `counts_against_task` counts the loss against the task if it had started.
+// Ends an attempt whose worker is gone. `counts_against_task` lets the loss count against the task, as far as
+// it is evidence: see loss_evidence.h.
 void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool counts_against_task);
 
 // Fails the pending or just unregistered `task`, whose attempts have outgrown all the space that it could get.

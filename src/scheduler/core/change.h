@@ -15,6 +15,7 @@ struct Change {
     kDownloadAdvanced,     // `worker` has received `bytes` from `source` in `duration_us`.
     kDownloadFinished,     // Likewise. `source` may be kClientSource or kNone.
     kDownloadInterrupted,  // It has no source, or it is gone.
+    kReplicaRemoved,       // `worker` no longer has its complete replica of a referenced object that has others.
     kProbeFinished,        // `worker` has received `bytes` from `source`, which is unchecked, in `duration_us`.
     kWorkerChanged,        // Its session, exclusion or drain.
     kWorkerLost,

@@ -128,6 +128,16 @@ bool Commands::move_replica(Key object, WorkerIndex worker) {
          state_.stall.moved_replicas.emplace(object, worker).second;
 }
 
+bool Commands::store_object(Key object) {
+  Job* job = find_object_job(object);
+  const ObjectIndex index = get_index(object);
+  if (job == nullptr || !job->has_store() || job->objects[index].present_count == 0 || !is_retained(*job, index) ||
+      job->is_stored_durably(index) || job->get_size(index) < state_.lasting_spare_bytes)
+    return false;
+  job->storage.spills.insert(index);
+  return request_stored_copy(state_, *job, index);
+}
+
 bool Commands::is_admitted(Key task, int64_t extra_bytes) {
   Job* job = find_task_job(task);
   return job != nullptr &&

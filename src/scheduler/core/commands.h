@@ -37,6 +37,9 @@ class Commands {
   bool evict_replica(Key object, WorkerIndex worker);
   // Works towards a further durable copy of a stored object, after which the one on `worker` may be evicted.
   bool move_replica(Key object, WorkerIndex worker);
+  // Works towards a copy of a retained object in its job's store. Promise 6 refuses that while the object would leave
+  // some worker without a time limit under half full. Idempotent.
+  bool store_object(Key object);
 
   // Whether admission would let `task` start now, after other tasks have taken `extra_bytes`. These refresh caches,
   // and so are not in the view.

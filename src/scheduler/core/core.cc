@@ -13,8 +13,10 @@
 #include "scheduler/core/invariants.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/journal_conflicts.h"
+#include "scheduler/core/loss_evidence.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/sessions.h"
 #include "scheduler/core/shortage.h"
@@ -92,6 +94,7 @@ Core::Core(const SchedulerOptions& options, const PolicyFactory& make_policy) {
   state_.options = options;
   policy_ = make_policy(Commands(state_));
   state_.suggest_copy_target = [this](Key object) { return policy_->suggest_copy_target(object); };
+  state_.estimate_copy_value = [this](Key object) { return policy_->estimate_copy_value(object); };
   state_.is_cross_zone = [this](WorkerIndex source, WorkerIndex worker) {
     return policy_->is_cross_zone(source, worker);
   };
@@ -110,6 +113,7 @@ absl::Status Core::replay_batch(std::string_view journal_batch) {
 absl::Status Core::start(uint64_t new_cluster_id, const GraphLoader& load_graph) {
   HANDOFF_RETURN_IF_ERROR(resolve_journal_conflict(state_));
   state_.started_at = state_.last_tick_at = state_.now;
+  state_.losses.history.decode(state_.cluster);
   commit_record(state_, [&](pb::JournalRecord& record) {
     pb::ClusterRecord& cluster = *record.mutable_cluster() = state_.cluster;
     if (cluster.cluster_id() == 0) cluster.set_cluster_id(new_cluster_id);
@@ -140,6 +144,7 @@ void Core::handle_tick() {
   record_verified_generation(state_);
   has_ticked_ = true;
   if (state_.now - state_.last_slow_tick_at < std::min(state_.options.lease_us / 20, 250 * kMillisecond)) return;
+  advance_loss_history(state_, state_.now - std::max(state_.started_at, state_.last_slow_tick_at));
   state_.last_slow_tick_at = state_.now;
   handle_slow_tick();
 }
@@ -167,9 +172,7 @@ void Core::handle_slow_tick() {
   std::ranges::copy(std::exchange(lists.unconfirmed_losses, {}), std::back_inserter(lists.lost_objects));
   std::ranges::copy(std::exchange(lists.copy_retries, {}), std::back_inserter(lists.underreplicated_objects));
   for (const WorkerIndex index : state_.live_workers) {
-    WorkerEntry& worker = state_.get_worker(index);
-    if (!worker.is_window_open(worker.outgoing) && state_.is_source(worker)) continue;
-    std::ranges::copy(std::exchange(worker.waiting_copies, {}), std::back_inserter(lists.underreplicated_objects));
+    if (!state_.get_worker(index).waiting_copies.empty()) lists.copy_sources.insert(index);
   }
 }
 
@@ -271,6 +274,7 @@ void Core::notify_policy() {
 
 absl::btree_set<JobId> Core::finish_turn() {
   process_object_worklists(state_);
+  start_waiting_copies(state_);
   process_storage_queues(state_);
   start_exports(state_);
   absl::btree_set<JobId> changed_jobs = std::exchange(state_.worklists.changed_jobs, {});
@@ -293,8 +297,8 @@ Effects Core::take_effects() {
   Effects effects = state_.outbox.take_effects();
   effects.has_starving_workers = turn_result_.has_idle_workers;
   effects.has_deferred_work = turn_result_.has_deferred_work || !lists.underreplicated_objects.empty() ||
-                              !state_.admission.rebuilding_profiles.empty() || !state_.storage.due_queues.empty() ||
-                              !state_.storage.unexported_tasks.empty() ||
+                              !lists.copy_sources.empty() || !state_.admission.rebuilding_profiles.empty() ||
+                              !state_.storage.due_queues.empty() || !state_.storage.unexported_tasks.empty() ||
                               (has_listed_work && !state_.is_in_grace_period());
   return effects;
 }

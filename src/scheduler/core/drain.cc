@@ -55,16 +55,20 @@ bool has_storage_work(const State& state, const WorkerEntry& worker) {
   return !worker.storage.orders.empty() || has_untried_store_deletes(state);
 }
 
-// A drain may end at its timeout, so last copies come first, and irreplaceable objects before the others.
-void queue_replicas(State& state, const WorkerEntry& worker) {
-  std::vector<std::tuple<bool, bool, Key>> order;
+// A drain may end at its timeout, so the copies are made in the order of their worth. The events of a transfer
+// continue the work, and a later call only finds what those have missed.
+void queue_replicas(State& state, WorkerEntry& worker) {
+  constexpr TimeUs kPausePerReplicaUs = 5 * kMillisecond;
+  std::vector<CopyOrder> order;
   for (const auto& [key, replica] : worker.replicas) {
     const Job& job = state.get_job(key);
-    order.emplace_back(collect_safe_copies(state, job, get_index(key), worker.index).get_protection().has_copy(),
-                       !requires_protection(job, get_index(key)), key);
+    if (is_retained(job, get_index(key))) order.push_back(get_copy_order(state, job, get_index(key)));
   }
   std::ranges::sort(order);
   std::ranges::copy(order | std::views::elements<2>, std::back_inserter(state.worklists.underreplicated_objects));
+  state.metrics.lookup_count += worker.replicas.size();
+  worker.next_drain_scan_at =
+      state.now + std::min(kPausePerReplicaUs * std::ssize(worker.replicas), state.options.lease_us);
 }
 
 // Has the peers rehash the replicas that the departure of `worker` leaves as only copies. Returns whether all are
@@ -110,7 +114,8 @@ void check_drain(State& state, WorkerEntry& worker) {
     return;
   const DepartureEffect effect = get_worst_departure_effect(state, worker);
   if (effect == DepartureEffect::kMissingCopy) {
-    if (worker.outgoing.transfer_count == 0) queue_replicas(state, worker);
+    if (worker.outgoing.transfer_count == 0 && worker.waiting_copies.empty() && state.now >= worker.next_drain_scan_at)
+      queue_replicas(state, worker);
     return;
   }
   // No copy of a protected output is deleted. A worker that does not have to exit keeps serving it.
@@ -167,9 +172,12 @@ void handle_drain_request(State& state, WorkerEntry& worker, const pb::DrainRequ
 }
 
 void check_drains(State& state) {
+  state.lasting_spare_bytes = 0;
   for (const WorkerIndex index : std::vector(state.live_workers)) {
     WorkerEntry& worker = state.get_worker(index);
     if (!worker.can_serve()) continue;
+    if (state.is_usable(worker) && !worker.lifetime_end && worker.used_bytes < worker.capacity_bytes / 2)
+      state.lasting_spare_bytes = std::max(state.lasting_spare_bytes, worker.capacity_bytes / 2 - worker.used_bytes);
     if (worker.record.is_draining()) {
       check_drain(state, worker);
     } else if (worker.last_heartbeat.is_idle() && state.is_responsive(worker)) {

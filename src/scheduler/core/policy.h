@@ -25,6 +25,10 @@ class Policy {
 
   // Returns a worker on which a copy of the object would also be useful, or kNone. The core may ignore it.
   virtual WorkerIndex suggest_copy_target(Key /*object*/) const { return kNone; }
+  // Returns the work that a copy of the object saves, per unit of its cost. It orders the copies of a drain.
+  virtual float estimate_copy_value(Key /*object*/) const { return 0; }
+  // Returns a note if the job is about to lose its progress, or an empty string.
+  virtual std::string describe_risk(const Job& /*job*/) const { return {}; }
   virtual bool is_cross_zone(WorkerIndex /*source*/, WorkerIndex /*worker*/) const { return false; }
   // Returns the name of the worker's zone, for people.
   virtual std::string describe_zone(const WorkerEntry& worker) const { return worker.zone_name; }

@@ -266,10 +266,7 @@ void release_source_link(State& state, WorkerEntry& worker, Key key) {
   if (!std::exchange(download.uses_source_link, false)) return;
   WorkerEntry& holder = state.get_worker(download.source);
   count_transfer(state, holder, holder.outgoing, worker.replicas.at(key).size_bytes, -1);
-  // Two waiting objects are retried, because one may no longer need a copy.
-  for (int count = 0; count < 2 && !holder.waiting_copies.empty(); ++count, holder.waiting_copies.pop_front()) {
-    state.worklists.underreplicated_objects.push_back(holder.waiting_copies.front());
-  }
+  if (!holder.waiting_copies.empty()) state.worklists.copy_sources.insert(holder.index);
 }
 
 void interrupt_download(State& state, WorkerEntry& worker, Key key) {
@@ -300,6 +297,8 @@ void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   if (!entry.is_needed() && entry.holders.empty()) return;
   (entry.present_count == 0 ? state.worklists.lost_objects : state.worklists.underreplicated_objects).push_back(key);
   if (!replica.is_present()) return state.notify_change({Change::kDownloadInterrupted, key, worker.index});
+  if (entry.reference_count > 0 && entry.present_count > 0)
+    state.notify_change({Change::kReplicaRemoved, key, worker.index});
   if (!worker.input_user_counts.contains(key)) return;
   for (const Key attempt_key : worker.list_attempts()) {
     if (get_job_id(attempt_key) == job.get_id() &&

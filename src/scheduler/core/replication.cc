@@ -78,7 +78,7 @@ bool copy_to_target(State& state, Job& job, ObjectIndex object, WorkerEntry& tar
   if (source->is_window_open(source->outgoing)) {
     start_download(state, job, object, target, source->index, true);
   } else {
-    source->waiting_copies.push_back(key);
+    source->waiting_copies.insert(get_copy_order(state, job, object));
   }
   return true;
 }
@@ -338,6 +338,31 @@ bool is_copy_deferred(State& state, const Job& job, ObjectIndex object) {
   // Until the remaining workers have the space, the draining one runs the tasks that release its replicas.
   return !requires_protection(job, object) && has_draining_holder(state, job, object) &&
          !is_move_admitted(state, job.get_size(object), kNone);
+}
+
+CopyOrder get_copy_order(const State& state, const Job& job, ObjectIndex object) {
+  const bool has_other_copy = std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
+    const WorkerEntry& holder = state.get_worker(index);
+    return state.is_safe_holder(holder) && holder.has_present_replica(job.get_key(object));
+  });
+  const Key key = job.get_key(object);
+  // A rerun can replace what a drain leaves behind, but nothing replaces an object that requires protection.
+  if (requires_protection(job, object)) return {has_other_copy, -std::numeric_limits<float>::infinity(), key};
+  return {has_other_copy, -state.estimate_copy_value(key), key};
+}
+
+void start_waiting_copies(State& state) {
+  auto& sources = state.worklists.copy_sources;
+  for (const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorklist); !sources.empty();) {
+    WorkerEntry& source = state.get_worker(*sources.begin());
+    while (!source.waiting_copies.empty() && (source.is_window_open(source.outgoing) || !state.is_source(source))) {
+      if (budget.is_spent()) return;
+      const Key key = std::get<Key>(source.waiting_copies.extract(source.waiting_copies.begin()).value());
+      ++state.metrics.lookup_count;
+      if (Job* job = state.find_live_job(get_job_id(key))) replicate_object(state, *job, get_index(key));
+    }
+    sources.erase(source.index);
+  }
 }
 
 void queue_replication(State& state, const Job& job) {

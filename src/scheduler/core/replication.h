@@ -41,6 +41,10 @@ void copy_to_peer(State& state, Job& job, ObjectIndex object, const WorkerEntry&
 bool is_copy_deferred(State& state, const Job& job, ObjectIndex object);
 // Orders the next durable copy that `object` lacks, on a worker or in the store.
 void replicate_object(State& state, Job& job, ObjectIndex object);
+// Returns the position of a further copy of `object` among those that wait for one link.
+CopyOrder get_copy_order(const State& state, const Job& job, ObjectIndex object);
+// Calls replicate_object for the waiting copies of Worklists::copy_sources, as far as their upload windows allow.
+void start_waiting_copies(State& state);
 // Schedules replicate_object for each needed object of `job` that has a replica.
 void queue_replication(State& state, const Job& job);
 

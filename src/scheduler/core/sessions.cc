@@ -10,6 +10,7 @@
 #include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/journal_conflicts.h"
+#include "scheduler/core/loss_evidence.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
@@ -367,6 +368,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   const bool has_crashed =
       is_restarted && worker.is_live() && (worker.session != SessionState::kAwaited || worker.record.is_draining());
   state.metrics.crashed_worker_count += has_crashed ? 1 : 0;
+  if (has_crashed) record_worker_exit(state, worker, /*is_drained=*/false);
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_loss_count(record.loss_count() + (has_crashed ? 1 : 0));
     if (is_restarted) record.clear_drain_deadline_unix_ms();
@@ -507,6 +509,7 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
 void remove_worker(State& state, WorkerEntry& worker, bool is_drained) {
   // The attempts of a worker that never reported may have been lost with the scheduler's own machine.
   const bool counts_against_tasks = !is_drained && worker.session != SessionState::kAwaited;
+  record_worker_exit(state, worker, is_drained);
   record_departure(state, worker, is_drained);
   disconnect_worker(state, worker);
   set_session(state, worker, SessionState::kLost);

@@ -14,6 +14,7 @@
 #include "scheduler/core/change.h"
 #include "scheduler/core/job.h"
 #include "scheduler/core/log_store.h"
+#include "scheduler/core/loss_history.h"
 #include "scheduler/core/metrics.h"
 #include "scheduler/core/options.h"
 #include "scheduler/core/outbox.h"
@@ -25,16 +26,17 @@ namespace handoff {
 
 // Work that handlers defer to the end of the turn. This bounds recursion and slices long cascades.
 struct Worklists {
-  std::deque<Key> lost_objects;             // May be needed and have no replica.
-  std::deque<Key> released_objects;         // May have replicas to delete, or a rerun to cancel.
-  std::deque<Key> finished_components;      // May be able to release their holds.
-  std::deque<Key> underreplicated_objects;  // May lack a durable copy.
-  absl::btree_set<Key> copy_retries;        // Underreplicated, and found no source or no worker with disk space.
-  absl::btree_set<Key> unconfirmed_losses;  // Lost and impossible to recompute, unless a silent worker returns.
-  absl::btree_set<Key> retained_objects;    // Unreferenced, and kept for a rollback or a second copy.
-  absl::btree_set<Key> unneeded_reruns;     // Assigned, and not cancelled until can_discard_rerun.
-  absl::btree_set<Key> deferred_attempts;   // Those with a deferred_report.
-  absl::btree_set<JobId> changed_jobs;      // May have ended.
+  std::deque<Key> lost_objects;               // May be needed and have no replica.
+  std::deque<Key> released_objects;           // May have replicas to delete, or a rerun to cancel.
+  std::deque<Key> finished_components;        // May be able to release their holds.
+  std::deque<Key> underreplicated_objects;    // May lack a durable copy.
+  absl::btree_set<WorkerIndex> copy_sources;  // May be able to start their WorkerEntry::waiting_copies.
+  absl::btree_set<Key> copy_retries;          // Underreplicated, and found no source or no worker with disk space.
+  absl::btree_set<Key> unconfirmed_losses;    // Lost and impossible to recompute, unless a silent worker returns.
+  absl::btree_set<Key> retained_objects;      // Unreferenced, and kept for a rollback or a second copy.
+  absl::btree_set<Key> unneeded_reruns;       // Assigned, and not cancelled until can_discard_rerun.
+  absl::btree_set<Key> deferred_attempts;     // Those with a deferred_report.
+  absl::btree_set<JobId> changed_jobs;        // May have ended.
   absl::btree_set<JobId> changed_totals;
 };
 
@@ -98,12 +100,14 @@ struct State {
   ClusterProtection protection;
   StallState stall;
   StorageState storage;
+  Losses losses;
 
   // For the policy.
   std::vector<Change> changes;
   std::vector<WorkerIndex> changed_workers;  // Their free slots, free space or transfers have changed.
   // Returns a worker on which a copy of the object would also be useful, or kNone.
   std::function<WorkerIndex(Key)> suggest_copy_target;
+  std::function<float(Key)> estimate_copy_value;
   std::function<bool(WorkerIndex source, WorkerIndex worker)> is_cross_zone;
 
   // An ended job is never modified, only replaced, because a snapshot on another thread may share it.
@@ -139,6 +143,8 @@ struct State {
   uint64_t activity_count = 0;  // Attempts, downloads with a source, promotions, and writes to storage.
   uint64_t next_fetch_id = 1;
   uint64_t target_choice_count = 0;
+  // The most bytes that a usable worker without a time limit could take until it is half full, at the last slow tick.
+  uint64_t lasting_spare_bytes = 0;
   bool is_mass_silence = false;
 
   // Unlike `stall`, these outlast the start of an attempt.

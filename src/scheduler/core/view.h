@@ -25,6 +25,12 @@ class CoreView {
   const SchedulerMetrics& get_metrics() const { return state_.metrics; }
   uint64_t get_cluster_id() const { return state_.cluster.cluster_id(); }
   const LogStore& get_logs() const { return state_.logs; }
+  const LossHistory& get_loss_history() const { return state_.losses.history; }
+  // The longest attempt of `task` that has ended with its worker since its last commit, or 0.
+  TimeUs get_interrupted_run_time(Key task) const {
+    const auto entry = state_.losses.interruptions.find(task);
+    return entry == state_.losses.interruptions.end() ? 0 : entry->second.max_run_time_us;
+  }
   // Positive during the grace period after a restart.
   uint32_t get_awaited_worker_count() const { return state_.awaited_worker_count; }
 

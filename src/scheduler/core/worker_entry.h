@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -58,6 +59,10 @@ struct Verification {
   uint64_t session_epoch = 0;  // In which it was requested.
   bool is_intact = false;
 };
+
+// Lower goes first: whether the object has a copy that stays, the negated value of a further one, and the object. The
+// outputs of one task have the same value and adjacent keys, and only all of them together avoid its rerun.
+using CopyOrder = std::tuple<bool, float, Key>;
 
 // Download::source of an input file that the submitter pushes.
 inline constexpr WorkerIndex kClientSource = kNone - 1;
@@ -230,7 +235,8 @@ struct WorkerEntry {
   LinkLoad incoming;
   LinkLoad outgoing;
   absl::btree_map<Key, Verification> verifications;  // Since the latest drain of any worker started.
-  std::deque<Key> waiting_copies;                    // Mandatory copies that wait for its upload window.
+  TimeUs next_drain_scan_at = 0;                     // Until then, its drain does not queue all its replicas again.
+  absl::btree_set<CopyOrder> waiting_copies;         // Mandatory copies that wait for its upload window.
 
   absl::btree_map<Key, Attempt> attempts;
   absl::flat_hash_map<Key, uint32_t> input_user_counts;  // Of the attempts that read each object.

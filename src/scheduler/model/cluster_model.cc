@@ -182,19 +182,10 @@ void ClusterModel::add_transfer_sample(const std::array<LinkSample, 2>& ends, do
 }
 
 void ClusterModel::advance_time(double seconds) {
-  // The loss rate is the observed one over about the last hour, and at least 2% per hour.
-  constexpr double kMinHazardPerSecond = 0.02 / 3600;
-  constexpr double kLossMemorySeconds = 3600;
-  constexpr double kPriorWorkerSeconds = 300;
   // A worker that is avoided yields no samples, so its estimates return to the typical ones.
   constexpr double kRecoverySeconds = 600;
   const std::span<const WorkerIndex> live_workers = core_.get_live_workers();
   if (live_workers.empty()) return;
-  const double decay = std::exp(-seconds / kLossMemorySeconds);
-  recent_loss_count_ *= decay;
-  recent_worker_seconds_ = recent_worker_seconds_ * decay + seconds * static_cast<double>(live_workers.size());
-  cumulative_hazard_ +=
-      seconds * std::max(kMinHazardPerSecond, recent_loss_count_ / (recent_worker_seconds_ + kPriorWorkerSeconds));
 
   std::vector<double> throughputs;
   double speed = 0;

@@ -1,4 +1,4 @@
-// What is known about the workers' speeds, links and losses.
+// What is known about the workers' speeds and links.
 #pragma once
 
 #include "scheduler/core/view.h"
@@ -36,8 +36,6 @@ class ClusterModel {
   double get_store_seconds_per_byte() const { return store_traffic_.get_seconds_per_byte(0); }
   // From the exit of a command until the scheduler hears of it.
   double get_report_seconds() const { return report_seconds_; }
-  // The integral of a worker's loss rate over time.
-  double get_cumulative_hazard() const { return cumulative_hazard_; }
 
   // Call before any other function is given a new worker.
   void add_workers() { workers_.resize(core_.get_worker_count()); }
@@ -50,7 +48,6 @@ class ClusterModel {
   void add_store_sample(const TaskRow& row, TimeUs exited_at);
   // `total_bytes` is what the worker has ever received and sent, and `seconds` the time since the last call.
   void add_traffic_sample(const WorkerEntry& worker, std::array<double, 2> total_bytes, double seconds);
-  void add_loss() { ++recent_loss_count_; }
   // Linear in the workers.
   void advance_time(double seconds);
 
@@ -98,9 +95,6 @@ class ClusterModel {
   double pair_share_ = 1;
   double cpu_seconds_per_byte_ = 0;
   double report_seconds_ = 0.01;
-  double recent_loss_count_ = 0;
-  double recent_worker_seconds_ = 0;
-  double cumulative_hazard_ = 0;
 };
 
 }  // namespace handoff

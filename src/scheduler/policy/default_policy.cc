@@ -1,6 +1,7 @@
 #include "scheduler/policy/default_policy.h"
 
 #include "base/units.h"
+#include "scheduler/policy/copy_choice.h"
 #include "scheduler/policy/dispatch.h"
 #include "scheduler/policy/explain.h"
 #include "scheduler/policy/fetch_requests.h"
@@ -34,7 +35,6 @@ class DefaultPolicy : public Policy {
     }
     for (const Change& change : changes) {
       if (change.kind == Change::kWorkerChanged) update_worker(change.worker);
-      if (change.kind == Change::kWorkerLost) state_.cluster.add_loss();
       zone_survey_.handle_change(change);
     }
     for (const Change& change : changes) {
@@ -62,18 +62,31 @@ class DefaultPolicy : public Policy {
     refresh_jobs();
     place_tasks();
     review_deferred_tasks(is_tick);
+    // Copies can wait, so they get only what the dispatch leaves of its budget.
+    const WorkBudget dispatch_budget = state_.make_budget(WorkBudget::kDispatch);
     dispatch_tasks(state_, import_pacer_);
+    const bool has_due_copies = replicator_.request_copies(dispatch_budget);
     start_transfers(state_);
     if (state_.dispatch_workers.empty() && unplaced_tasks_.empty()) planner_.start_plan();
     const bool is_building_problem = planner_.continue_plan();
-    return {!state_.idle_workers.empty(), is_building_problem || !unplaced_tasks_.empty() ||
+    return {!state_.idle_workers.empty(), is_building_problem || has_due_copies || !unplaced_tasks_.empty() ||
                                               !refreshing_jobs_.empty() || !state_.dispatch_workers.empty() ||
                                               !state_.transfer_workers.empty()};
   }
 
   WorkerIndex suggest_copy_target(Key object) const override {
     const JobState* job = state_.find_job(get_job_id(object));
-    return job == nullptr ? kNone : replicator_.find_consumer_home(*job, get_index(object));
+    return job == nullptr ? kNone : find_consumer_home(state_, *job, get_index(object));
+  }
+
+  float estimate_copy_value(Key object) const override {
+    const JobState* job = state_.find_job(get_job_id(object));
+    return job == nullptr ? 0 : job->risks[job->job.graph->get_producer(get_index(object))].value;
+  }
+
+  std::string describe_risk(const Job& job) const override {
+    const JobState* entry = state_.find_job(job.get_id());
+    return entry == nullptr ? "" : describe_deadline_risk(state_, *entry);
   }
 
   bool is_cross_zone(WorkerIndex source, WorkerIndex worker) const override {
@@ -185,8 +198,12 @@ class DefaultPolicy : public Policy {
       }
       case Change::kObjectAvailable:
         return handle_available_object(state_, job, index);
-      case Change::kDownloadAdvanced:
+      case Change::kReplicaRemoved:
+        return replicator_.handle_removed_copy(job, index);
       case Change::kDownloadFinished:
+        replicator_.handle_finished_download(job, index);
+        return handle_download_change(state_, change);
+      case Change::kDownloadAdvanced:
       case Change::kDownloadInterrupted:
         return handle_download_change(state_, change);
       default:
@@ -279,8 +296,8 @@ class DefaultPolicy : public Policy {
     const double seconds = last_tick_at_ == 0 ? 0 : to_seconds(now - last_tick_at_);
     state_.cluster.advance_time(seconds);
     last_tick_at_ = now;
+    replicator_.handle_tick(seconds);
     if (state_.jobs.empty()) return;
-    replicator_.handle_tick();
     start_forecast(state_);
     for (const WorkerIndex index : state_.core.get_live_workers()) {
       WorkerState& entry = state_.workers[index];

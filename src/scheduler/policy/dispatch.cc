@@ -123,10 +123,23 @@ enum class Suitability : uint8_t {
   kLifetimeTooShort,
 };
 
+// Returns the lifetime that a task needs because an attempt of it has already outlasted its estimate, or 0. It doubles
+// with each such attempt, up to what the longest-lived worker offers.
+double get_overrun_seconds(const PolicyState& state, const JobState& job, TaskIndex task) {
+  constexpr double kMaxLifetimeShare = 0.9;
+  const double seconds = to_seconds(state.core.get_interrupted_run_time(job.job.get_key(task)));
+  if (seconds <= job.model.get_run_seconds(task)) return 0;
+  const WorkerIndex last_worker = state.risk.get_last_worker();
+  return last_worker == kNone ? 2 * seconds
+                              : std::min(2 * seconds, kMaxLifetimeShare * state.get_lifetime_seconds(last_worker));
+}
+
 Suitability get_suitability(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
   const double run_seconds = job.model.get_run_seconds(task);
   const double seconds = state.cluster.get_slowdown(worker) * run_seconds;
-  if (seconds > state.get_lifetime_seconds(worker)) return Suitability::kLifetimeTooShort;
+  if (state.core.get_worker(worker).lifetime_end &&
+      std::max(seconds, get_overrun_seconds(state, job, task)) > state.get_lifetime_seconds(worker))
+    return Suitability::kLifetimeTooShort;
   return seconds > state.get_horizon_seconds() + 2 * run_seconds ? Suitability::kTooSlow : Suitability::kSuitable;
 }
 
@@ -176,6 +189,12 @@ class Dispatcher {
       }
       if (has_better_worker(state_, job, task, worker_.index, Suitability::kLifetimeTooShort)) {
         if (candidate.queue != nullptr) return move_task(state_, job, task, kNone), true;
+        // Unlike the tasks behind it in the shared queue, it suits few workers, so it must not stay at the head.
+        if (const WorkerIndex last = state_.risk.get_last_worker();
+            last != kNone && state_.workers[last].is_usable && get_overrun_seconds(state_, job, task) > 0 &&
+            state_.core.get_worker(last).can_fit(demand) &&
+            get_suitability(state_, job, task, last) != Suitability::kLifetimeTooShort)
+          return move_task(state_, job, task, last), true;
         continue;
       }
       const bool has_turn = is_turn_open && continues_turn(candidate);

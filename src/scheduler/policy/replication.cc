@@ -1,144 +1,193 @@
 #include "scheduler/policy/replication.h"
 
+#include "base/units.h"
+#include "scheduler/policy/copy_choice.h"
 #include "scheduler/policy/fetch_requests.h"
 
 namespace handoff::policy {
-namespace {
-
-// Returns the time that a worker would spend on rerunning `task` and the ancestors whose outputs are gone by then.
-double estimate_recompute_seconds(const PolicyState& state, const JobState& job, TaskIndex task) {
-  const double cpus_per_worker = static_cast<double>(state.usable_cpus + 1) / (state.usable_worker_count + 1);
-  // The outputs of a rerun cross the network about once.
-  const double own_seconds = job.model.get_cpu_seconds(task) / cpus_per_worker +
-                             job.model.estimate_output_bytes(task) / state.cluster.get_typical_link_rate();
-  double sum_seconds = 0;
-  double max_seconds = 0;
-  TaskIndex previous = kNone;
-  for (const ObjectIndex input : job.job.get_inputs(task)) {
-    const TaskIndex producer = job.job.graph->get_producer(input);
-    if (std::exchange(previous, producer) == producer || job.job.is_held_for_reruns(input)) continue;
-    sum_seconds += job.recompute_seconds[producer];
-    max_seconds = std::max<double>(max_seconds, job.recompute_seconds[producer]);
-  }
-  // Ancestors that several inputs share are counted repeatedly, so the sum is limited by all work so far.
-  return own_seconds +
-         std::min(sum_seconds, std::max(max_seconds, to_seconds(static_cast<TimeUs>(job.job.totals.task_time_us())) /
-                                                             cpus_per_worker +
-                                                         static_cast<double>(job.job.totals.bytes_transferred()) /
-                                                             state.cluster.get_typical_link_rate()));
-}
-
-}  // namespace
 
 void Replicator::handle_commit(JobState& job, TaskIndex task) {
-  constexpr double kCopyOverheadSeconds = 1e-3;
-  constexpr double kMaxHazard = 0.25;
-  constexpr double kMaxNeededCopyHazard = 0.002;
-  // A result that no collector has taken by then may wait for hours.
-  constexpr TimeUs kResultWaitUs = 3 * kSecond;
-  const ReplicationPolicy policy = state_.core.get_options().replication;
-  if (!job.job.can_rerun(task)) return;
-  job.recompute_seconds[task] = static_cast<float>(estimate_recompute_seconds(state_, job, task));
-  // A rerun that is longer than the job's slack also leaves the other workers idle.
-  const double path_seconds = job.model.get_run_seconds(task) * (1 + job.job.plan->task_depths[task]);
-  const double delay_seconds =
-      std::clamp(path_seconds + job.model.get_bottom_level(task) - state_.get_horizon_seconds(), 0.0, path_seconds);
-  // That is avoided only if the other objects of the worker have copies too.
-  const auto replica_count =
-      static_cast<double>(state_.core.get_worker(job.job.get_row(task).worker).replicas.size() + 1);
-  const double loss_seconds = job.recompute_seconds[task] / static_cast<float>(job.job.graph->get_output_count(task)) +
-                              delay_seconds * state_.usable_worker_count / replica_count;
-  const TimeUs now = state_.core.get_time();
-  for (const ObjectIndex output : job.job.get_outputs(task)) {
-    const Key key = job.job.get_key(output);
-    if (job.job.objects[output].reference_count == 0) continue;
-    if (job.job.is_pending_result(output)) timed_copies_.emplace(now + kResultWaitUs, key);
-    if (policy == ReplicationPolicy::kNone) continue;
-    // If a rerun of such a task writes other bytes, the job fails.
-    const bool is_final =
-        job.job.tasks[task].has_never_descendant && job.job.graph->get_settings(task).rerun == RerunMode::kConsistent;
-    if (policy == ReplicationPolicy::kAll || job.job.plan->is_hot_object[output] || is_final)
-      timed_copies_.emplace(now, key);
-    // As in ski rental: copy once the expected cost of the risk borne so far equals the cost of the copy.
-    const double copy_seconds =
-        static_cast<double>(job.job.get_size(output)) / state_.cluster.get_typical_link_rate() + kCopyOverheadSeconds;
-    if (copy_seconds > kMaxHazard * loss_seconds) continue;
-    job.needs_second_copy[output] = copy_seconds < kMaxNeededCopyHazard * loss_seconds;
-    hazard_heap_.emplace_back(state_.cluster.get_cumulative_hazard() + copy_seconds / loss_seconds, key);
-    std::ranges::push_heap(hazard_heap_, std::greater());
-  }
+  const std::optional<double> hazard = assess_outputs(state_, job, task);
+  if (hazard) *hazard > 0 ? await_hazard(job, task, *hazard) : queue_review(job, task);
 }
 
-WorkerIndex Replicator::find_consumer_home(const JobState& job, ObjectIndex object) const {
-  constexpr size_t kMaxConsumerCount = 8;
-  for (const TaskIndex consumer : job.job.graph->get_consumers(object) | std::views::take(kMaxConsumerCount)) {
-    const WorkerIndex home = state_.get_home(job, consumer);
-    if (home != kNone && job.job.get_row(consumer).state == TaskState::kPending &&
-        !state_.core.get_worker(home).replicas.contains(job.job.get_key(object)))
-      return home;
-  }
-  return kNone;
+void Replicator::handle_removed_copy(JobState& job, ObjectIndex object) {
+  if (job.job.objects[object].reference_count > 0 && job.job.objects[object].present_count > 0)
+    queue_review(job, job.job.graph->get_producer(object));
 }
 
-bool Replicator::request_copy(Key key) {
-  constexpr int kSampleCount = 8;
-  const JobState* job = state_.find_job(get_job_id(key));
-  const ObjectIndex object = get_index(key);
-  if (job == nullptr || job->job.objects[object].reference_count == 0) return true;
-  const auto& holders = job->job.objects[object].holders;
-  if (!job->job.can_prefetch(object)) return state_.core.get_awaited_worker_count() == 0;
-  if (job->job.has_stored_copy(object)) return true;
-  const WorkerEntry& holder = state_.core.get_worker(holders.front());
-  const auto is_elsewhere = [&](WorkerIndex index) {
-    return index != holder.index &&
-           (holder.machine_id == 0 || state_.core.get_worker(index).machine_id != holder.machine_id);
-  };
-  // A cache copy serves as well, because the core promotes it after a loss.
-  if (std::ranges::any_of(holders, is_elsewhere)) return false;
-  std::optional<std::tuple<bool, bool, double, WorkerIndex>> best;
-  const std::span<const WorkerIndex> workers = state_.core.get_live_workers();
-  const size_t start = state_.draw_index(workers.size());
-  for (size_t step = 0; step <= workers.size() && (step <= kSampleCount || (best && std::get<0>(*best))); ++step) {
-    const WorkerIndex index = step == 0 ? find_consumer_home(*job, object) : workers[(start + step) % workers.size()];
-    state_.commands.count_lookups(1);
-    if (index == kNone || index == holder.index || !state_.workers[index].is_usable) continue;
-    const auto free_bytes = static_cast<double>(state_.core.get_worker(index).get_free_bytes());
-    const std::tuple order(!is_elsewhere(index), step > 0, -free_bytes * state_.cluster.get_link_rate(index), index);
-    if (free_bytes >= static_cast<double>(job->job.get_size(object)) && (!best || order < *best)) best = order;
-  }
-  if (best && (holders.size() == 1 || !std::get<0>(*best))) {
-    request_fetch(state_, job->job, object, std::get<3>(*best),
-                  job->model.get_priority(job->job.graph->get_producer(object)), kNone);
-  }
-  return false;
+void Replicator::handle_finished_download(JobState& job, ObjectIndex object) {
+  if (requested_targets_.contains(job.job.get_key(object))) queue_review(job, job.job.graph->get_producer(object));
 }
 
-void Replicator::handle_tick() {
-  // An object that deserves two copies is checked again while it is needed, because it may lose one.
-  const auto recheck_us = to_microseconds(std::clamp(state_.get_horizon_seconds() / 64, 3.0, 60.0));
-  const TimeUs now = state_.core.get_time();
-  const WorkBudget budget = state_.make_budget(WorkBudget::kWorklist);
-  for (; !hazard_heap_.empty() && hazard_heap_.front().first <= state_.cluster.get_cumulative_hazard() &&
-         !budget.is_spent();
+void Replicator::queue_review(JobState& job, TaskIndex task) {
+  OutputRisk& risk = job.risks[task];
+  if (!std::exchange(risk.is_queued, true)) reviews_.emplace(-risk.value, job.job.get_key(task));
+}
+
+void Replicator::schedule_review(JobState& job, TaskIndex task, TimeUs delay_us) {
+  if (!std::exchange(job.risks[task].has_timer, true))
+    timed_reviews_.emplace(state_.core.get_time() + delay_us, job.job.get_key(task));
+}
+
+void Replicator::review_task(JobState& job, TaskIndex task) {
+  const CopyChoice choice = choose_copies(state_, job, task, [&](Key object) {
+    const auto entry = requested_targets_.find(object);
+    if (entry == requested_targets_.end()) return kNone;
+    if (state_.workers[entry->second].requests.contains(object)) return entry->second;
+    requested_targets_.erase(entry);
+    return kNone;
+  });
+  state_.commands.count_lookups(1 + job.job.graph->get_output_count(task) / 2);
+  if (!choice.has_needed_output) return;
+  OutputRisk& risk = job.risks[task];
+  for (const auto& [object, target] : choice.copies) {
+    request_fetch(state_, job.job, object, target, job.model.get_priority(task), kNone);
+    requested_targets_[job.job.get_key(object)] = target;
+  }
+  for (const ObjectIndex object : choice.stranded_objects)
+    store_queues_[{job.job.objects[object].holders.front(), job.job.get_id()}].emplace(-risk.value, object);
+
+  const double age_seconds = to_seconds(state_.core.get_time() - job.started_at) - risk.committed_seconds;
+  if (age_seconds < to_seconds(kResultWaitUs) &&
+      std::ranges::any_of(job.job.get_outputs(task),
+                          [&](ObjectIndex output) { return job.job.is_pending_result(output); })) {
+    schedule_review(job, task, kResultWaitUs - to_microseconds(age_seconds));
+  } else if (choice.should_retry || !choice.copies.empty()) {
+    // A request is dropped if its target lacks the space by its turn.
+    const double max_seconds = state_.risk.has_ending_worker() ? 30 : 600;
+    schedule_review(job, task, to_microseconds(std::clamp(age_seconds / 8, 2.0, max_seconds)));
+  }
+  await_hazard(job, task, choice.next_hazard);
+}
+
+void Replicator::await_hazard(JobState& job, TaskIndex task, double further_hazard) {
+  // The rates and the job's slack change, so every needed output is reviewed again after this hazard.
+  constexpr double kMaxHazard = 0.1;
+  OutputRisk& risk = job.risks[task];
+  // The margin keeps rounding from repeating the review at once.
+  const double hazard = state_.risk.get_cumulative_hazard();
+  const auto due_hazard = static_cast<float>(hazard * (1 + 1e-6) + 1.05 * std::min(further_hazard, kMaxHazard));
+  if (risk.due_hazard > hazard && risk.due_hazard <= due_hazard) return;
+  hazard_heap_.emplace_back(risk.due_hazard = due_hazard, job.job.get_key(task));
+  std::ranges::push_heap(hazard_heap_, std::greater());
+}
+
+void Replicator::queue_due_reviews(const WorkBudget& budget) {
+  for (;
+       !hazard_heap_.empty() && hazard_heap_.front().first <= state_.risk.get_cumulative_hazard() && !budget.is_spent();
        hazard_heap_.pop_back()) {
-    timed_copies_.emplace(now, hazard_heap_.front().second);
+    const auto [due_hazard, key] = hazard_heap_.front();
     std::ranges::pop_heap(hazard_heap_, std::greater());
     state_.commands.count_lookups(1);
+    JobState* job = state_.find_job(get_job_id(key));
+    if (job != nullptr && job->risks[get_index(key)].due_hazard == due_hazard) queue_review(*job, get_index(key));
   }
-  for (const WorkBudget copy_budget = state_.make_budget(WorkBudget::kWorklist);
-       !timed_copies_.empty() && timed_copies_.begin()->first <= now && !copy_budget.is_spent();) {
-    const Key key = timed_copies_.extract(timed_copies_.begin()).value().second;
-    state_.commands.count_lookups(2);
-    if (!request_copy(key)) timed_copies_.emplace(now + recheck_us, key);
+  while (!timed_reviews_.empty() && timed_reviews_.begin()->first <= state_.core.get_time() && !budget.is_spent()) {
+    const Key key = timed_reviews_.extract(timed_reviews_.begin()).value().second;
+    state_.commands.count_lookups(1);
+    if (JobState* job = state_.find_job(get_job_id(key))) {
+      job->risks[get_index(key)].has_timer = false;
+      queue_review(*job, get_index(key));
+    }
   }
-  // Most objects are deleted long before their copy is due.
+}
+
+void Replicator::queue_ending_workers(const WorkBudget& budget) {
+  for (; !ending_workers_.empty() && !budget.is_spent(); ending_workers_.pop_back()) {
+    const WorkerEntry& worker = state_.core.get_worker(ending_workers_.back());
+    state_.commands.count_lookups(worker.replicas.size());
+    for (const auto& [key, replica] : worker.replicas) {
+      JobState& job = state_.get_job(key);
+      queue_review(job, job.job.graph->get_producer(get_index(key)));
+    }
+  }
+}
+
+// The core writes in the order of the commands. It gets only a few at a time, so that a later object of a higher value
+// does not wait behind a backlog that a slow store may never clear.
+void Replicator::feed_store_queues(const WorkBudget& budget) {
+  constexpr size_t kMaxWaitingCount = 32;
+  for (auto entry = store_queues_.begin(); entry != store_queues_.end() && !budget.is_spent();) {
+    const auto [worker, id] = entry->first;
+    auto& objects = entry->second;
+    const JobState* job = state_.find_job(id);
+    for (size_t count = 0;
+         job != nullptr && !objects.empty() && count < 4 * kMaxWaitingCount &&
+         job->job.storage.get_queue(StorageKind::kCopy, worker).waiting_indexes.size() < kMaxWaitingCount;
+         ++count) {
+      state_.commands.count_lookups(2);
+      state_.commands.store_object(job->job.get_key(objects.extract(objects.begin()).value().second));
+    }
+    entry = job == nullptr || objects.empty() ? store_queues_.erase(entry) : std::next(entry);
+  }
+}
+
+// Most objects are deleted long before their next review.
+void Replicator::prune_hazard_heap() {
   if (hazard_heap_.size() < 2 * pruned_size_ + 4096) return;
+  const auto is_unneeded = [&](Key object) {
+    const JobState* job = state_.find_job(get_job_id(object));
+    return job == nullptr || job->job.objects[get_index(object)].reference_count == 0;
+  };
   std::erase_if(hazard_heap_, [&](const auto& entry) {
-    const JobState* job = state_.find_job(get_job_id(entry.second));
-    return job == nullptr || job->job.objects[get_index(entry.second)].reference_count == 0;
+    JobState* job = state_.find_job(get_job_id(entry.second));
+    const TaskIndex task = get_index(entry.second);
+    if (job == nullptr || job->risks[task].due_hazard != entry.first) return true;
+    if (!std::ranges::all_of(job->job.get_outputs(task),
+                             [&](ObjectIndex output) { return is_unneeded(job->job.get_key(output)); }))
+      return false;
+    job->risks[task].due_hazard = 0;
+    return true;
   });
   std::ranges::make_heap(hazard_heap_, std::greater());
   pruned_size_ = hazard_heap_.size();
+  absl::erase_if(requested_targets_, [&](const auto& entry) { return is_unneeded(entry.first); });
+}
+
+void Replicator::handle_tick(double seconds) {
+  constexpr TimeUs kDeadlineReviewIntervalUs = 500 * kMillisecond;
+  const TimeUs now = state_.core.get_time();
+  campaign_seconds_ = state_.jobs.empty() ? 0 : campaign_seconds_ + seconds;
+  if (!state_.jobs.empty() && now >= next_deadline_review_at_) {
+    next_deadline_review_at_ = now + kDeadlineReviewIntervalUs;
+    std::ranges::copy(state_.risk.review_deadlines(), std::back_inserter(ending_workers_));
+  }
+  state_.risk.advance_time(seconds, campaign_seconds_ + state_.get_horizon_seconds());
+  prune_hazard_heap();
+  has_due_work_ = true;
+}
+
+bool Replicator::request_copies(const WorkBudget& budget) {
+  if (!has_due_work_) return false;
+  feed_store_queues(budget);
+  queue_due_reviews(budget);
+  queue_ending_workers(budget);
+  while (!reviews_.empty() && !budget.is_spent()) {
+    const Key key = reviews_.extract(reviews_.begin()).value().second;
+    if (JobState* job = state_.find_job(get_job_id(key))) {
+      job->risks[get_index(key)].is_queued = false;
+      review_task(*job, get_index(key));
+    }
+  }
+  return has_due_work_ = budget.is_spent();
+}
+
+std::string describe_deadline_risk(const PolicyState& state, const JobState& job) {
+  if (!state.risk.do_workers_end_together() || job.job.has_store() || job.job.counts.open_task_count == 0 ||
+      job.job.plan->task_consumers.values.empty())
+    return "";
+  const double lifetime_seconds = state.get_lifetime_seconds(state.risk.get_last_worker());
+  const Forecast& forecast = job.forecast;
+  if (!forecast.task_seconds.empty() && !forecast.is_lower_bound &&
+      forecast.job_seconds - to_seconds(state.core.get_time() - forecast.made_at) < lifetime_seconds)
+    return "";
+  return fmt::format(
+      "all workers reach their time limits within {}, and the job has no store: unless it finishes or another worker "
+      "joins before then, its intermediate outputs are lost and their tasks run again. Set `store` in the job, or "
+      "start "
+      "the next workers earlier",
+      format_duration(to_microseconds(std::max(0.0, std::min(lifetime_seconds, 1e9)))));
 }
 
 }  // namespace handoff::policy

@@ -1,4 +1,5 @@
-// Gives a second copy to the objects whose loss would cost more than the copy does.
+// Decides every copy that no promise requires: one is made when it lowers the expected loss by more than it costs.
+// See "Copies" in docs/architecture.md.
 #pragma once
 
 #include "scheduler/policy/state.h"
@@ -11,19 +12,39 @@ class Replicator {
   explicit Replicator(PolicyState& state) : state_(state) {}
 
   void handle_commit(JobState& job, TaskIndex task);
-  // Requests the copies that have become due.
-  void handle_tick();
-  // Returns the home of a pending consumer that has no copy of the object, or kNone.
-  WorkerIndex find_consumer_home(const JobState& job, ObjectIndex object) const;
+  // For an object that has lost a complete replica.
+  void handle_removed_copy(JobState& job, ObjectIndex object);
+  void handle_finished_download(JobState& job, ObjectIndex object);
+  // `seconds` have passed since the last call.
+  void handle_tick(double seconds);
+  // Requests the copies that were due at the last tick. Returns whether `budget` has ended that work.
+  bool request_copies(const WorkBudget& budget);
 
  private:
-  // Returns false if it should be tried again later.
-  bool request_copy(Key key);
+  void queue_review(JobState& job, TaskIndex task);
+  void schedule_review(JobState& job, TaskIndex task, TimeUs delay_us);
+  void await_hazard(JobState& job, TaskIndex task, double further_hazard);
+  void review_task(JobState& job, TaskIndex task);
+  void queue_due_reviews(const WorkBudget& budget);
+  void queue_ending_workers(const WorkBudget& budget);
+  void feed_store_queues(const WorkBudget& budget);
+  void prune_hazard_heap();
 
   PolicyState& state_;
-  std::vector<std::pair<double, Key>> hazard_heap_;  // With the cumulative hazard at which the copy is due.
+  absl::btree_set<std::pair<float, Key>> reviews_;           // Tasks, by their negated OutputRisk::value.
+  absl::btree_set<std::pair<TimeUs, Key>> timed_reviews_;    // Tasks with OutputRisk::has_timer.
+  std::vector<std::pair<float, Key>> hazard_heap_;           // Tasks, with their OutputRisk::due_hazard when pushed.
+  absl::flat_hash_map<Key, WorkerIndex> requested_targets_;  // By object. The request may have been dropped.
+  std::vector<WorkerIndex> ending_workers_;                  // Their replicas have yet to be reviewed.
+  // Objects that wait for the store, by their writer and their job, and then by their negated value.
+  absl::btree_map<std::pair<WorkerIndex, JobId>, absl::btree_set<std::pair<float, ObjectIndex>>> store_queues_;
   size_t pruned_size_ = 0;
-  absl::btree_set<std::pair<TimeUs, Key>> timed_copies_;
+  TimeUs next_deadline_review_at_ = 0;
+  double campaign_seconds_ = 0;
+  bool has_due_work_ = false;
 };
+
+// Returns the note for a job whose outputs will be lost at the workers' time limits, or an empty string.
+std::string describe_deadline_risk(const PolicyState& state, const JobState& job);
 
 }  // namespace handoff::policy

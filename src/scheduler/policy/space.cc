@@ -27,7 +27,7 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
 // time because later outputs fill the disks. The core still drops such a copy if no task can start otherwise.
 bool is_needed_copy(const JobState& job, ObjectIndex object) {
   const Object& entry = job.job.objects[object];
-  return job.needs_second_copy[object] && entry.reference_count > 0 && entry.present_count <= 2;
+  return entry.reference_count > 0 && entry.present_count > 1 && entry.present_count <= job.get_kept_copy_count(object);
 }
 
 // Jobs that each write over half of the disks take turns. Otherwise each would open a group and leave it half done.

@@ -11,6 +11,7 @@
 #include "scheduler/core/commands.h"
 #include "scheduler/model/cluster_model.h"
 #include "scheduler/model/job_model.h"
+#include "scheduler/model/risk_model.h"
 #include "scheduler/model/zone_model.h"
 
 namespace handoff::policy {
@@ -78,6 +79,17 @@ struct HomeTasks {
   TimeUs planned_at = 0;
 };
 
+// What the loss of a committed task's outputs would cost. See replication.h.
+struct OutputRisk {
+  float recompute_seconds = 0;  // Of a worker, with the ancestors that would rerun too.
+  float value = 0;              // That time over the time of one copy of each needed output.
+  float committed_seconds = 0;  // After JobState::started_at.
+  float due_hazard = 0;         // The cumulative hazard at which the outputs are reviewed again.
+  uint8_t kept_copy_count = 1;  // So many copies of each output are worth scarce disk space.
+  bool is_queued = false;       // For a review.
+  bool has_timer = false;
+};
+
 // When the open tasks of a job are expected to end, in seconds after `made_at`.
 struct Forecast {
   TimeUs made_at = 0;
@@ -100,8 +112,7 @@ struct JobState {
         tasks(job.tasks.size()),
         waiting_output_bytes(job.tasks.size()),
         waiting_cpus(job.tasks.size()),
-        recompute_seconds(job.tasks.size()),
-        needs_second_copy(job.objects.size()) {}
+        risks(job.tasks.size()) {}
 
   const Job& job;
   const int64_t negated_priority;
@@ -117,8 +128,7 @@ struct JobState {
   PrefixPeakTree waiting_output_bytes;
   PrefixPeakTree waiting_cpus;
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
-  std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
-  std::vector<bool> needs_second_copy;   // By object. Its second copy is worth scarce disk space.
+  std::vector<OutputRisk> risks;         // By task.
   TaskIndex next_refreshed_task = 0;     // The first task to which the model's last refresh has not been applied.
   uint32_t next_reviewed_group = 0;      // The first group that has not been reviewed since that refresh.
   uint64_t request_count = 0;
@@ -146,6 +156,9 @@ struct JobState {
   // Whether `producer` has left the part that it shared with `task`.
   bool may_follow(TaskIndex task, TaskIndex producer) const {
     return tasks[producer].has_left_part && tasks[task].part != kNone && tasks[producer].part == tasks[task].part;
+  }
+  uint32_t get_kept_copy_count(ObjectIndex object) const {
+    return risks[job.graph->get_producer(object)].kept_copy_count;
   }
   JobOrder get_order() const { return {negated_priority, reservation, job.assigned_cpus, job.get_id()}; }
 };
@@ -250,6 +263,7 @@ struct PolicyState {
   const CoreView core;
   ClusterModel cluster;
   ZoneModel zones;
+  RiskModel risk{core, cluster, zones};
 
   absl::flat_hash_map<JobId, std::unique_ptr<JobState>> jobs;
   absl::btree_set<JobOrder> sharing_jobs;  // Those with shared tasks.
