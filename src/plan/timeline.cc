@@ -25,6 +25,10 @@ constexpr double kMinBusyPrice = 0.05;
 // The prices of one second of link time that a plan adds or saves.
 constexpr double kAddedBytePrice = 0.7;
 constexpr double kSavedBytePrice = 0.05;
+// On fast links, bytes delay nothing but still cost money, and the noise of the estimates would decide where they go.
+// So their price is raised, by at most kMaxBytePriceFactor, until moving every object costs this many times all tasks.
+constexpr double kMinTotalByteCost = 2;
+constexpr double kMaxBytePriceFactor = 100;
 // A task's margin also applies to this share of the transfer time of its bytes.
 constexpr float kByteMarginShare = 0.3;
 // The share of the transfers to a task that remains when its last producer finishes.
@@ -33,8 +37,9 @@ constexpr float kExposedShare = 0.5;
 constexpr float kQueueDelayShare = 0.6;
 // The most that paths outside the problem differ by, as a share of the problem's time.
 constexpr float kMaxOutsideShare = 0.5;
-// The most that unclaimed tasks add to the horizon, as a share of the workers' mean load.
-constexpr float kMaxUnclaimedShare = 0.6;
+// The most that unclaimed tasks add to the horizon, as a share of the workers' mean load, on full and on empty disks.
+constexpr float kFullDiskUnclaimedShare = 0.6;
+constexpr float kEmptyDiskUnclaimedShare = 4;
 // The minimum horizon over the predicted end. At 1, one long task would gather all others on few workers.
 constexpr float kMinHorizonShare = 0.4;
 
@@ -44,10 +49,35 @@ double get_price(double time) { return time * time * time * time * time; }
 // Returns the integral of the price up to `time`.
 double sum_prices(double time) { return get_price(time) * time / 6; }
 
-// The bytes that a plan adds are certain, and its gains are not. Saved bytes earn far less, because gathering tasks on
-// few workers is hard to undo.
-double price_added_bytes(double link_seconds) {
-  return link_seconds * (link_seconds > 0 ? kAddedBytePrice : kSavedBytePrice);
+// Returns the factor on the prices of link time that kMinTotalByteCost requires.
+double compute_byte_price_factor(const PlacementProblem& problem) {
+  double slot_seconds = 0;
+  for (uint32_t task = 0; task < problem.tasks.size(); ++task)
+    slot_seconds += double{problem.tasks[task].run_seconds} * problem.get_slot_count(task, problem.tasks[task].worker);
+  double bytes = 1;
+  for (const Object& object : problem.objects) bytes += object.bytes + kTransferOverheadBytes;
+  double slot_count = 0;
+  double link_rate = 0;
+  for (const PlacementProblem::Worker& worker : problem.workers) {
+    slot_count += worker.slot_count;
+    link_rate += worker.link_rate;
+  }
+  const double link_seconds = 2 * bytes * slot_count / link_rate;
+  return std::clamp(kMinTotalByteCost * slot_seconds / (kAddedBytePrice * link_seconds), 1.0, kMaxBytePriceFactor);
+}
+
+// Unclaimed tasks move the end away, so that balancing the claimed ones is worth fewer bytes. But outputs take disk
+// space until their consumers have run, so this depends on the space that remains after the problem's outputs.
+float compute_max_unclaimed_share(const PlacementProblem& problem) {
+  float free_bytes = 0;
+  float capacity_bytes = 0;
+  for (const PlacementProblem::Worker& worker : problem.workers) {
+    free_bytes += worker.free_bytes;
+    capacity_bytes += worker.capacity_bytes;
+  }
+  for (const PlacementProblem::Task& task : problem.tasks) free_bytes -= task.output_bytes;
+  const float share = free_bytes / capacity_bytes;
+  return std::lerp(kFullDiskUnclaimedShare, kEmptyDiskUnclaimedShare, std::clamp(share, 0.0F, 1.0F));
 }
 
 }  // namespace
@@ -79,6 +109,16 @@ Timeline::Timeline(PlacementProblem& problem)
     count_task(task, 1);
   }
   consumers_ = producers_.transpose(tasks_.size());
+  byte_price_factor_ = compute_byte_price_factor(problem);
+  // Where the links limit the job, late balancing would take too long.
+  max_unclaimed_share_ =
+      std::min(compute_max_unclaimed_share(problem), kFullDiskUnclaimedShare * static_cast<float>(byte_price_factor_));
+}
+
+// The bytes that a plan adds are certain, and its gains are not. Saved bytes earn far less, because gathering tasks on
+// few workers is hard to undo.
+double Timeline::price_added_bytes(double link_seconds) const {
+  return byte_price_factor_ * link_seconds * (link_seconds > 0 ? kAddedBytePrice : kSavedBytePrice);
 }
 
 Timeline::WorkerLoad& Timeline::change_load(uint32_t worker) {
@@ -346,9 +386,8 @@ void Timeline::predict() {
     change_load(worker).has_new_tasks = true;
   }
   simulate_backward(order);
-  // Unclaimed tasks move the end away, but only so far: outputs take disk space until their consumers have run.
   const float mean_seconds = busy_slot_seconds / slot_count;
-  horizon_seconds_ = std::max(mean_seconds + std::min(problem_.unclaimed_seconds, kMaxUnclaimedShare * mean_seconds),
+  horizon_seconds_ = std::max(mean_seconds + std::min(problem_.unclaimed_seconds, max_unclaimed_share_ * mean_seconds),
                               kMinHorizonShare * end_seconds_);
   // A task's weight is its own time, plus a share of the time of those that wait for its class.
   const float class_weight = kClassWeight * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());

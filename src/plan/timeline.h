@@ -114,6 +114,7 @@ class Timeline {
   void simulate_backward(std::span<const uint32_t> order);
   void simulate_worker(uint32_t worker, WorkerCost& cost);
   void price_worker(uint32_t worker);
+  double price_added_bytes(double link_seconds) const;
 
   PlacementProblem& problem_;
   IndexLists readers_;
@@ -125,6 +126,8 @@ class Timeline {
   std::vector<uint32_t> changed_workers_;
   Progress progress_;
   double added_link_seconds_ = 0;  // By the accepted moves.
+  double byte_price_factor_ = 1;
+  float max_unclaimed_share_ = 0;
   float mean_run_seconds_ = 0;
   float end_seconds_ = 0;
   float horizon_seconds_ = 1;  // A second at this time has the price 1.

@@ -78,6 +78,19 @@ TEST(PlacementSearchTest, ChargesAFixedCostPerTransfer) {
   EXPECT_EQ(std::ranges::count(improve_placement(problem, 1).workers, 1), 0);
 }
 
+TEST(PlacementSearchTest, MovesNoBytesOverFastLinksWhileUnclaimedTasksCanFillTheIdleWorker) {
+  for (const auto& [unclaimed_seconds, should_move] : {std::pair(0.0F, true), {1000.0F, false}}) {
+    PlacementProblem problem = make_problem(2);
+    problem.unclaimed_seconds = unclaimed_seconds;
+    for (uint32_t task = 0; task < 40; ++task) {
+      problem.objects.push_back({.bytes = 0.02F * kLinkRate, .source = 0, .copies = {{.worker = 0}}});
+      add_task(problem, {task});
+    }
+    const auto moved_count = std::ranges::count(improve_placement(problem, 1).workers, 1);
+    EXPECT_TRUE(should_move ? moved_count > 10 : moved_count == 0) << "moved_count=" << moved_count;
+  }
+}
+
 TEST(PlacementSearchTest, KeepsRetriesOffAvoidedWorkers) {
   PlacementProblem problem = make_problem(3);
   problem.is_avoided[1] = true;
