@@ -88,7 +88,7 @@ class Fleet:
         options = f"--name {path.name} --cpus {self.arguments.cpus} --listen 127.0.0.1:0 --disk-limit 2GiB"
         # A stated zone turns off the survey's test traffic, which does not shrink with the time.
         options += f" --zone {self.zones.get(index, 'all')}"
-        if self.arguments.scenario not in ("steady", "zone"):
+        if self.arguments.scenario not in ("steady", "three-zones", "zone"):
             options += " --ephemeral --drain-timeout 1s"
         if index in self.lifetimes:
             options += f" --time-limit {self.lifetimes[index]}s"

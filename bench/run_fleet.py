@@ -22,7 +22,7 @@ from fleet_processes import SIZE_SCALE, SPEEDUP, run_on_processes
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SIMULATOR_FIGURES = (
-    "state makespan_s repeated_work_share moved_per_written cross_zone_gb spilled_gb peak_cluster_disk_gb"
+    "state makespan_s repeated_work_share moved_per_written written_gb cross_zone_gb spilled_gb peak_cluster_disk_gb"
     " time_useful time_repeated time_overhead time_data_wait time_tail time_other_idle"
 )
 
@@ -56,7 +56,7 @@ def run_simulator(directory: Path, arguments: argparse.Namespace, faults: list[F
     options += f" --link-rate 1250MB --chunk-size 16MB --seed {arguments.seed} --timeout-s 60000"
     if arguments.scenario in ("notice", "turnover", "staggered"):
         options += f" --ephemeral --drain-timeout-s {get_drain_seconds(arguments.scenario)}"
-    options += " --stated-zones" * (arguments.scenario == "zone") + " --store" * arguments.store
+    options += " --stated-zones" * any(fault.kind == "zone" for fault in faults) + " --store" * arguments.store
     command = [arguments.simulator, "performance", job_path, "--fault-file", fault_path, *options.split()]
     process = subprocess.run(command, capture_output=True, text=True)
     figures = dict(re.findall(r"(\w+)=(\S+)", process.stdout))
