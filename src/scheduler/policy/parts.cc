@@ -1,12 +1,8 @@
 #include "scheduler/policy/parts.h"
 
-#include <absl/container/flat_hash_set.h>
-
-#include <queue>
-
 #include "plan/partition.h"
+#include "scheduler/policy/part_count.h"
 #include "scheduler/policy/queues.h"
-#include "scheduler/policy/space.h"
 
 namespace handoff::policy {
 namespace {
@@ -23,93 +19,6 @@ std::vector<TaskIndex> list_unclaimed_tasks(PolicyState& state, const JobState& 
     return job.tasks[member].part == part && is_pending(job, member) && state.get_home(job, member) == kNone;
   });
   return tasks;
-}
-
-double sum_output_bytes(const JobState& job, std::span<const TaskIndex> tasks) {
-  double bytes = 0;
-  for (const TaskIndex task : tasks) bytes += job.model.estimate_output_bytes(task);
-  return bytes;
-}
-
-// Returns the space of a mean disk, less the headroom and what stays there while `tasks` run: its share of the
-// `held_bytes` of other tasks, and a copy of each hot input.
-double estimate_available_bytes(const PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks,
-                                int64_t held_bytes) {
-  constexpr double kMinShare = 0.25;
-  const double worker_count = std::max(state.usable_worker_count, 1U);
-  double used_bytes = static_cast<double>(held_bytes) / worker_count;
-  absl::flat_hash_set<ObjectIndex> hot_inputs;
-  for (const TaskIndex task : tasks) {
-    for (const ObjectIndex input : job.job.get_inputs(task)) {
-      if (job.job.plan->is_hot_object[input] && hot_inputs.insert(input).second)
-        used_bytes += static_cast<double>(job.job.get_size(input));
-    }
-  }
-  const double capacity_bytes = state.usable_capacity_bytes / worker_count;
-  return std::max((1 - kHeadroomShare) * capacity_bytes - used_bytes, kMinShare * capacity_bytes);
-}
-
-// Runs `tasks` in the serial order, and takes a further disk whenever the outputs on the present one exceed the budget.
-// Returns the number of disks, of which the last counts with its peak.
-double count_disks(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks, double budget_bytes) {
-  using Release = std::pair<uint32_t, double>;
-  std::priority_queue<Release, std::vector<Release>, std::greater<>> releases;
-  double full_count = 0;
-  double stored_bytes = 0;
-  double peak_bytes = 0;
-  for (const TaskIndex task : tasks) {
-    for (; !releases.empty() && releases.top().first < job.job.get_rank(task); releases.pop())
-      stored_bytes -= releases.top().second;
-    const double output_bytes = job.model.estimate_output_bytes(task);
-    if (stored_bytes > 0 && stored_bytes + output_bytes > budget_bytes) {
-      ++full_count;
-      releases = {};
-      stored_bytes = peak_bytes = 0;
-    }
-    // Samples at most 4 outputs.
-    const uint32_t output_count = job.job.graph->get_output_count(task);
-    const uint32_t sample_count = std::min(output_count, 4U);
-    for (uint32_t sample = 0; sample < sample_count; ++sample) {
-      const ObjectIndex output =
-          job.job.graph->get_first_output(task) + (task + sample * output_count / sample_count) % output_count;
-      const double bytes = job.model.estimate_size(output) * output_count / sample_count;
-      releases.emplace(job.job.objects[output].release_rank, bytes);
-      stored_bytes += bytes;
-    }
-    peak_bytes = std::max(peak_bytes, stored_bytes);
-  }
-  state.commands.count_lookups(2 * tasks.size());
-  return full_count + std::min(1.0, peak_bytes / budget_bytes);
-}
-
-struct PartCount {
-  double worker_share = 0;  // The workers that the tasks should have, to end with the job.
-  double disk_count = 0;
-  double budget_bytes = 0;  // Of each of those disks.
-};
-
-PartCount count_parts(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks, int64_t held_bytes) {
-  double cpu_seconds = 0;
-  for (const TaskIndex task : tasks) cpu_seconds += job.tasks[task].open_seconds;
-  const double worker_share =
-      std::min(1.0, cpu_seconds / std::max(job.open_cpu_seconds, 1e-9)) * state.usable_worker_count;
-  const double available_bytes = estimate_available_bytes(state, job, tasks, held_bytes);
-  const double max_disk_count = sum_output_bytes(job, tasks) / available_bytes;
-  if (tasks.size() == 1 || max_disk_count < std::max(worker_share, 1.0) / 4)
-    return {worker_share, max_disk_count, available_bytes};
-  const double disk_count = count_disks(state, job, tasks, available_bytes);
-  // Admission would stop fuller disks just before their groups end.
-  constexpr double kMaxUnsplitShare = 0.92;
-  // If the workers of its share have the space, further parts would only put two on one disk.
-  constexpr double kMaxSplitShare = 0.75;
-  if (disk_count <= std::max(kMaxUnsplitShare, kMaxSplitShare * worker_share))
-    return {worker_share, disk_count, available_bytes};
-  // Parts exchange data, so each of their disks also holds the inputs and outputs of several tasks in transit.
-  constexpr double kTransitTaskCount = 8;
-  const auto get_bytes = [&](TaskIndex task) { return job.model.estimate_output_bytes(task); };
-  const double transit_bytes = kTransitTaskCount * std::ranges::max(tasks | std::views::transform(get_bytes));
-  const double budget_bytes = std::max(available_bytes - transit_bytes, available_bytes / 4);
-  return {worker_share, count_disks(state, job, tasks, budget_bytes), budget_bytes};
 }
 
 // Replaces the parts from `first_part` on with those of the partitioner. Each continues the part, and so the worker,
@@ -219,15 +128,16 @@ bool review_group(PolicyState& state, JobState& job, uint32_t group, const Group
   std::vector<TaskIndex> tasks;
   std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex task) { return is_pending(job, task); });
   if (2 * tasks.size() <= members.size()) return true;
-  if (state.usable_worker_count < kMinGrowth * plan.worker_count &&
+  const bool may_need_workers =
+      state.usable_worker_count >= kMinGrowth * plan.worker_count || count_waves(state, job, members) > 1;
+  if (!may_need_workers &&
       sum_output_bytes(job, members) <= (8 * tasks.size() > 7 * members.size() ? 1.1 : kMinGrowth) * plan.output_bytes)
     return false;
   // What the other claimed groups hold for a time is on the disks of their own workers.
   const TaskIndex last_task = job.job.plan->get_group_tasks(job.claimed_groups.rbegin()->first).back();
   const int64_t held_bytes = state.commands.predict_held_bytes(job.job.get_key(last_task));
   const auto [worker_share, disk_count, budget_bytes] = count_parts(state, job, members, held_bytes);
-  const bool needs_workers =
-      state.usable_worker_count >= kMinGrowth * plan.worker_count && worker_share >= kMinGrowth * plan.part_count;
+  const bool needs_workers = may_need_workers && worker_share >= kMinGrowth * plan.part_count;
   if (!needs_workers && disk_count <= plan.part_count) return false;
   for (const TaskIndex task : tasks) {
     job.tasks[task].part = kNone;

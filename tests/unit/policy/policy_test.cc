@@ -141,6 +141,18 @@ TEST(PlacementTest, NoWorkerClaimsSeveralOfTheLastGroups) {
   EXPECT_LT(measure_seconds(scenario), 165);
 }
 
+TEST(PlacementTest, LongJobFinishesItsGroupsInWaves) {
+  constexpr uint64_t kObjectBytes = 10'000;
+  constexpr int kCohortCount = 4;
+  constexpr int kProducerCount = 64;
+  Scenario scenario = make_scenario(4, make_cohorts(kCohortCount, kObjectBytes, 100, 20'000, kProducerCount, 2));
+  scenario.scheduler_options.replication = ReplicationPolicy::kNone;
+  scenario.deadline = 2000 * kSecond;
+  const SimulationResult result = run_to_success(scenario);
+  EXPECT_LT(result.peak_cluster_bytes, 0.7 * kCohortCount * kProducerCount * 2 * kObjectBytes);
+  EXPECT_LT(result.makespan_us, 1.05 * (kProducerCount + 2) * 20 * kSecond);
+}
+
 TEST(PlacementTest, UsesWorkersThatJoinLate) {
   Scenario scenario = make_scenario(8, make_cohorts(64, kMegabyte, kMegabyte, 100));
   for (size_t index = 2; index < scenario.workers.size(); ++index) scenario.workers[index].start_time = 5 * kSecond;
