@@ -1,6 +1,7 @@
 // The scheduler's counters, and the budget that bounds a turn by them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "scheduler/core/options.h"
@@ -48,6 +49,12 @@ class WorkBudget {
 // Returns the rows that one turn may visit in a scan of a job's tables. Sequential reads seldom miss the cache.
 inline int64_t get_scan_row_count(const SchedulerOptions& options) {
   return 16 * static_cast<int64_t>(options.work_budget);
+}
+
+// Returns the least time between two periodic scans of all workers. It is 0 below 500 workers, and then grows, so that
+// a scan visits about 10,000 workers per second. It never exceeds the interval of the heartbeats.
+inline TimeUs get_worker_scan_interval(const SchedulerOptions& options, size_t worker_count) {
+  return std::min(static_cast<TimeUs>(worker_count / 500) * 50 * kMillisecond, options.lease_us / 10);
 }
 
 }  // namespace handoff

@@ -232,7 +232,7 @@ class DefaultPolicy : public Policy {
                 kNone);
     }
     for (const Key key : list_sorted_keys(entry.requests)) erase_request(state_, index, key);
-    entry.open_sources.clear();
+    release_destinations(state_, index);
   }
 
   void refresh_jobs() {
@@ -294,11 +294,24 @@ class DefaultPolicy : public Policy {
   void handle_tick() {
     const TimeUs now = state_.core.get_time();
     const double seconds = last_tick_at_ == 0 ? 0 : to_seconds(now - last_tick_at_);
-    state_.cluster.advance_time(seconds);
     last_tick_at_ = now;
+    const TimeUs interval_us =
+        get_worker_scan_interval(state_.core.get_options(), state_.core.get_live_workers().size());
+    const bool is_scan_due = now >= last_scan_at_ + interval_us;
+    const double scan_seconds = last_scan_at_ == 0 ? 0 : to_seconds(now - last_scan_at_);
+    if (is_scan_due) {
+      last_scan_at_ = now;
+      state_.cluster.advance_time(scan_seconds);
+    }
     replicator_.handle_tick(seconds);
     if (state_.jobs.empty()) return;
     start_forecast(state_);
+    if (is_scan_due) review_workers(scan_seconds);
+  }
+
+  // `seconds` have passed since the last call.
+  void review_workers(double seconds) {
+    const TimeUs now = state_.core.get_time();
     for (const WorkerIndex index : state_.core.get_live_workers()) {
       WorkerState& entry = state_.workers[index];
       const WorkerEntry& worker = state_.core.get_worker(index);
@@ -325,6 +338,7 @@ class DefaultPolicy : public Policy {
   JobId last_reviewed_job_ = 0;
   uint64_t planned_cpus_ = 0;
   TimeUs last_tick_at_ = 0;
+  TimeUs last_scan_at_ = 0;
   bool has_new_worker_ = false;
   bool has_freed_space_ = false;
 };

@@ -5,6 +5,7 @@
 #include "scheduler/policy/problem_builder.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/space.h"
+#include "scheduler/policy/transfers.h"
 
 namespace handoff::policy {
 namespace {
@@ -424,7 +425,7 @@ class Dispatcher {
     constexpr double kOvercommitFactor = 1.4;
     const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
-    if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
+    if (has_enough_tasks && entry_.fetching_task_count > 0 && !std::ranges::all_of(job.job.get_inputs(task), is_local))
       return false;
     if (lacks_space_ || has_better_worker(state_, job, task, worker_.index, Suitability::kTooSlow)) return false;
     if (should_yield_to_unconstrained_worker(job.job.get_demand(task)))
@@ -494,12 +495,13 @@ class Dispatcher {
 // Lists the worker as idle or blocked.
 void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked) {
   WorkerState& entry = state.workers[worker.index];
-  is_blocked |= !entry.waiters.empty() && !entry.postponed_sources.empty() && worker.incoming.transfer_count == 0;
+  is_blocked |=
+      entry.fetching_task_count > 0 && !entry.postponed_sources.empty() && worker.incoming.transfer_count == 0;
   if (!is_blocked || entry.blocked_since == 0) entry.blocked_since = is_blocked ? state.core.get_time() : 0;
   std::optional<IdleOrder> idle_order;
   const bool has_enough_tasks = worker.used_slots + entry.queued_slots >= worker.cpus;
   // A worker whose link is busy for its queued tasks is not idle.
-  if (entry.is_usable && worker.used_slots < worker.cpus && (!has_enough_tasks || entry.open_sources.empty())) {
+  if (entry.is_usable && worker.used_slots < worker.cpus && (!has_enough_tasks || !has_open_source(state, worker))) {
     idle_order = {has_enough_tasks, static_cast<float>(state.cluster.get_slowdown(worker.index)), worker.index};
   }
   if (idle_order != entry.idle_order) {
@@ -518,9 +520,7 @@ bool step_worker(PolicyState& state, ImportPacer& import_pacer, WorkerIndex inde
   return has_progressed;
 }
 
-}  // namespace
-
-void dispatch_tasks(PolicyState& state, ImportPacer& import_pacer) {
+void step_listed_workers(PolicyState& state, ImportPacer& import_pacer) {
   constexpr int kMaxFailureCount = 16;
   for (const WorkBudget budget = state.make_budget(WorkBudget::kDispatch); !budget.is_spent();) {
     // The fastest idle workers are offered new shared tasks first. The next tick offers them to all.
@@ -546,6 +546,24 @@ void dispatch_tasks(PolicyState& state, ImportPacer& import_pacer) {
     state.dispatch_workers.pop_front();
     state.workers[index].needs_dispatch = false;
     step_worker(state, import_pacer, index);
+  }
+}
+
+}  // namespace
+
+void dispatch_tasks(PolicyState& state, ImportPacer& import_pacer) {
+  step_listed_workers(state, import_pacer);
+  // A claim costs as much as hundreds of assignments. So when many workers join, those that have runnable tasks would
+  // wait for seconds in the common list, and get a budget of their own.
+  const WorkBudget budget = state.make_budget(WorkBudget::kDispatch);
+  const auto has_runnable_task = [](const WorkerQueue& queue) { return !queue.runnable.empty(); };
+  while (!state.loaded_workers.empty() && !budget.is_spent()) {
+    const WorkerIndex index = state.loaded_workers.front();
+    state.loaded_workers.pop_front();
+    WorkerState& entry = state.workers[index];
+    entry.is_listed_as_loaded = false;
+    if (entry.needs_dispatch && std::ranges::any_of(entry.queues | std::views::values, has_runnable_task))
+      step_worker(state, import_pacer, index);
   }
 }
 

@@ -3,28 +3,83 @@
 namespace handoff::policy {
 namespace {
 
-void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRequest& request, int sign) {
+bool is_queued(const WorkerState& worker, WorkerIndex source, const std::pair<Priority, Key>& entry) {
+  const auto request = worker.requests.find(entry.second);
+  return request != worker.requests.end() && !request->second.is_started && request->second.source == source &&
+         request->second.priority == entry.first;
+}
+
+bool is_open(const WorkerState& worker, const std::pair<Priority, WorkerIndex>& entry) {
+  const auto queue = worker.sources.find(entry.second);
+  return queue != worker.sources.end() && queue->second.open_priority == entry.first;
+}
+
+void open_queue(PolicyState& state, WorkerIndex index, WorkerIndex source, SourceQueue& queue, Priority priority) {
+  if (queue.open_priority <= priority) return;
   WorkerState& worker = state.workers[index];
+  queue.open_priority = priority;
+  worker.open_sources.push_entry({priority, source});
+  worker.open_sources.prune_entries(worker.sources.size(), [&](const auto& entry) { return !is_open(worker, entry); });
+  state.request_transfers(index);
+}
+
+void count_request(PolicyState& state, WorkerState& worker, SourceQueue& queue, const FetchRequest& request, int sign) {
   const int64_t bytes = sign * static_cast<int64_t>(request.remaining_bytes);
   state.workers[request.source].outgoing.requested_bytes += bytes;
-  SourceQueue& queue = worker.sources[request.source];
   queue.requested_bytes += bytes;
   if (request.is_started) {
     worker.broadcast_count += request.is_broadcast ? sign : 0;
     queue.load.active_bytes += bytes;
     queue.load.transfer_count += sign;
-  } else if (sign > 0) {
-    const auto entry = queue.unstarted_requests.emplace(request.priority, key).first;
-    if (entry != queue.unstarted_requests.begin()) return;
-    worker.open_sources.emplace(request.priority, request.source);
-    state.request_transfers(index);
-  } else {
-    queue.unstarted_requests.erase({request.priority, key});
+  } else if ((queue.unstarted_count += sign) == 0) {
+    queue.unstarted_requests.clear();
+    queue.open_priority = queue.waiting_priority = SourceQueue::kUnlisted;
   }
-  if (queue.load.transfer_count == 0 && queue.unstarted_requests.empty()) worker.sources.erase(request.source);
+}
+
+void add_to_queue(PolicyState& state, WorkerIndex index, Key key, const FetchRequest& request) {
+  WorkerState& worker = state.workers[index];
+  SourceQueue& queue = worker.sources[request.source];
+  count_request(state, worker, queue, request, 1);
+  if (request.is_started) return;
+  const std::pair entry(request.priority, key);
+  queue.unstarted_requests.push_entry(entry);
+  queue.unstarted_requests.prune_entries(queue.unstarted_count,
+                                         [&](const auto& other) { return !is_queued(worker, request.source, other); });
+  if (queue.open_priority > request.priority &&
+      (queue.unstarted_count == 1 || find_first_request(worker, request.source, queue) == entry))
+    open_queue(state, index, request.source, queue, request.priority);
+}
+
+// Call when a request has left the queue of `source`. A queue that awaits an upload window stays closed if that request
+// had started, because the end of that download wakes the first destination of `source`.
+void review_queue(PolicyState& state, WorkerIndex index, WorkerIndex source, bool was_started) {
+  WorkerState& worker = state.workers[index];
+  const auto entry = worker.sources.find(source);
+  SourceQueue& queue = entry->second;
+  if (queue.unstarted_count == 0) {
+    if (queue.load.transfer_count == 0) worker.sources.erase(entry);
+  } else if (queue.open_priority == SourceQueue::kUnlisted &&
+             (!was_started || queue.waiting_priority == SourceQueue::kUnlisted)) {
+    open_queue(state, index, source, queue, find_first_request(worker, source, queue)->first);
+  }
 }
 
 }  // namespace
+
+std::optional<std::pair<Priority, Key>> find_first_request(const WorkerState& worker, WorkerIndex source,
+                                                           SourceQueue& queue) {
+  if (queue.unstarted_count == 0) return std::nullopt;
+  while (!is_queued(worker, source, queue.unstarted_requests.get_first())) queue.unstarted_requests.pop_first();
+  return queue.unstarted_requests.get_first();
+}
+
+std::optional<std::pair<Priority, WorkerIndex>> find_first_open_source(WorkerState& worker) {
+  for (; !worker.open_sources.empty(); worker.open_sources.pop_first()) {
+    if (is_open(worker, worker.open_sources.get_first())) return worker.open_sources.get_first();
+  }
+  return std::nullopt;
+}
 
 SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   constexpr size_t kSampleCount = 4;
@@ -90,8 +145,8 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
   return best;
 }
 
-void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, WorkerIndex worker, Priority priority,
-                   TaskIndex task) {
+FetchRequest& request_fetch(PolicyState& state, const Job& job, ObjectIndex object, WorkerIndex worker,
+                            Priority priority, TaskIndex task) {
   const Key key = job.get_key(object);
   const auto [entry, is_new] = state.workers[worker].requests.try_emplace(key);
   FetchRequest& request = entry->second;
@@ -105,13 +160,14 @@ void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, Worke
   } else if (task == kNone ? priority < request.priority && is_prefetch(request.priority)
                            : priority < request.priority || (request.task == kNone && !is_prefetch(priority))) {
     // A ready task's request replaces that of a second copy, which has less right to disk space, and never the reverse.
-    count_request(state, worker, key, request, -1);
+    count_request(state, state.workers[worker], state.workers[worker].sources.at(request.source), request, -1);
   } else {
-    return;
+    return request;
   }
   request.priority = priority;
   request.task = task;
-  count_request(state, worker, key, request, 1);
+  add_to_queue(state, worker, key, request);
+  return request;
 }
 
 void request_prefetches(PolicyState& state, const JobState& job, TaskIndex task) {
@@ -132,9 +188,9 @@ TaskIndex find_consumer(const PolicyState& state, const JobState& job, Key key, 
     return job.tasks[task].home == worker && job.job.get_row(task).state == TaskState::kPending;
   };
   if (likely_task != kNone && is_consumer(likely_task)) return likely_task;
-  const auto& waiters = state.workers[worker].waiters;
-  if (const auto waiter = waiters.lower_bound({key, 0}); waiter != waiters.end() && waiter->first == key)
-    return waiter->second;
+  const auto& requests = state.workers[worker].requests;
+  if (const auto request = requests.find(key); request != requests.end() && !request->second.waiters.empty())
+    return request->second.waiters.front();
   const auto consumers = job.job.graph->get_consumers(get_index(key)) | std::views::take(kMaxConsumerCount);
   const auto consumer = std::ranges::find_if(consumers, is_consumer);
   return consumer == consumers.end() ? kNone : *consumer;
@@ -154,27 +210,34 @@ void withdraw_requests(PolicyState& state, const JobState& job, TaskIndex task, 
 }
 
 void edit_request(PolicyState& state, WorkerIndex worker, Key key, absl::FunctionRef<void(FetchRequest&)> edit) {
-  FetchRequest& request = state.workers[worker].requests.at(key);
+  WorkerState& entry = state.workers[worker];
+  FetchRequest& request = entry.requests.at(key);
   const WorkerIndex source = request.source;
-  count_request(state, worker, key, request, -1);
+  const bool was_started = request.is_started;
+  count_request(state, entry, entry.sources.at(source), request, -1);
   edit(request);
-  count_request(state, worker, key, request, 1);
-  if (request.source != source) open_source(state, worker, source);
+  add_to_queue(state, worker, key, request);
+  if (request.source != source || !was_started || !request.is_started) review_queue(state, worker, source, was_started);
 }
 
 void erase_request(PolicyState& state, WorkerIndex worker, Key key) {
-  const auto node = state.workers[worker].requests.extract(key);
-  if (!node) return;
+  WorkerState& entry = state.workers[worker];
+  const auto request = entry.requests.find(key);
+  if (request == entry.requests.end()) return;
   if (JobState* job = state.find_job(get_job_id(key))) --job->request_count;
-  count_request(state, worker, key, node.mapped(), -1);
-  open_source(state, worker, node.mapped().source);
+  const WorkerIndex source = request->second.source;
+  const bool was_started = request->second.is_started;
+  count_request(state, entry, entry.sources.at(source), request->second, -1);
+  entry.requests.erase(request);
+  review_queue(state, worker, source, was_started);
 }
 
 void open_source(PolicyState& state, WorkerIndex worker, WorkerIndex source) {
-  const auto first = state.workers[worker].find_first_unstarted_request(source);
-  if (!first) return;
-  state.workers[worker].open_sources.emplace(first->first, source);
-  state.request_transfers(worker);
+  WorkerState& entry = state.workers[worker];
+  const auto queue = entry.sources.find(source);
+  if (queue == entry.sources.end() || queue->second.open_priority != SourceQueue::kUnlisted) return;
+  if (const auto first = find_first_request(entry, source, queue->second))
+    open_queue(state, worker, source, queue->second, first->first);
 }
 
 }  // namespace handoff::policy

@@ -75,12 +75,18 @@ void enter_stage(PolicyState& state, JobState& job, TaskIndex task, Stage stage)
 // A request without a ready task becomes a prefetch, which is dropped at its turn if its task has left.
 void remove_waiter(PolicyState& state, const JobState& job, TaskIndex task) {
   const WorkerIndex home = job.tasks[task].home;
-  auto& waiters = state.workers[home].waiters;
+  WorkerState& worker = state.workers[home];
+  --worker.fetching_task_count;
   state.commands.count_lookups(job.job.get_inputs(task).size());
   for (const ObjectIndex input : job.job.get_inputs(task)) {
     const Key key = job.job.get_key(input);
-    if (waiters.erase({key, task}) == 0) continue;
-    if (const auto other = waiters.lower_bound({key, 0}); other != waiters.end() && other->first == key) continue;
+    const auto entry = worker.requests.find(key);
+    if (entry == worker.requests.end()) continue;
+    auto& waiters = entry->second.waiters;
+    const auto waiter = std::ranges::lower_bound(waiters, task);
+    if (waiter == waiters.end() || *waiter != task) continue;
+    waiters.erase(waiter);
+    if (!waiters.empty()) continue;
     edit_request(state, home, key,
                  [&](FetchRequest& request) { request.priority = job.tasks[task].priority + kPrefetchOffset; });
   }
@@ -155,9 +161,10 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
   for (const ObjectIndex input : job.job.get_inputs(task)) {
     if (state.core.get_worker(entry.home).has_present_replica(job.job.get_key(input))) continue;
     ++entry.absent_count;
-    worker.waiters.emplace(job.job.get_key(input), task);
-    request_fetch(state, job.job, input, entry.home, entry.priority, task);
+    auto& waiters = request_fetch(state, job.job, input, entry.home, entry.priority, task).waiters;
+    waiters.insert(std::ranges::lower_bound(waiters, task), task);
   }
+  worker.fetching_task_count += entry.absent_count > 0 ? 1 : 0;
   WorkerQueue& queue = worker.queues[get_queue_key(job, entry.kind)];
   (entry.absent_count > 0 ? queue.fetching : queue.runnable).insert(entry.priority);
   enter_stage(state, job, task, entry.absent_count > 0 ? Stage::kFetching : Stage::kRunnable);
@@ -214,12 +221,13 @@ void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex ho
 
 void finish_fetch(PolicyState& state, WorkerIndex index, Key key) {
   WorkerState& worker = state.workers[index];
+  const auto waiters = std::move(worker.requests.at(key).waiters);
   erase_request(state, index, key);
-  for (auto waiter = worker.waiters.lower_bound({key, 0}); waiter != worker.waiters.end() && waiter->first == key;
-       waiter = worker.waiters.erase(waiter)) {
+  for (const TaskIndex task : waiters) {
     JobState& job = state.get_job(key);
-    TaskPlacement& entry = job.tasks[waiter->second];
+    TaskPlacement& entry = job.tasks[task];
     if (--entry.absent_count > 0) continue;
+    --worker.fetching_task_count;
     WorkerQueue& queue = worker.queues.at(get_queue_key(job, entry.kind));
     queue.fetching.erase(entry.priority);
     queue.runnable.insert(entry.priority);
@@ -233,13 +241,14 @@ void forget_job(PolicyState& state, JobId id) {
   const auto node = state.jobs.extract(id);
   if (!node) return;
   const JobState* job = node.mapped().get();
-  for (const TaskPlacement& entry : job->tasks) count_placement(state, entry, -1);
+  for (const TaskPlacement& entry : job->tasks) {
+    count_placement(state, entry, -1);
+    if (entry.stage == Stage::kFetching) --state.workers[entry.home].fetching_task_count;
+  }
   for (WorkerIndex index = 0; index < state.workers.size(); ++index) {
     WorkerState& worker = state.workers[index];
     worker.queues.erase(worker.queues.lower_bound({job->negated_priority, id, 0}),
                         worker.queues.upper_bound({job->negated_priority, id, kNone}));
-    worker.waiters.erase(worker.waiters.lower_bound({make_key(id, 0), 0}),
-                         worker.waiters.upper_bound({make_key(id, kNone), 0}));
     if (job->request_count == 0) continue;
     for (const Key key : list_sorted_keys(worker.requests)) {
       if (get_job_id(key) == id) erase_request(state, index, key);

@@ -13,6 +13,7 @@
 #include "scheduler/model/job_model.h"
 #include "scheduler/model/risk_model.h"
 #include "scheduler/model/zone_model.h"
+#include "scheduler/policy/min_heap.h"
 
 namespace handoff::policy {
 
@@ -175,10 +176,12 @@ struct FetchRequest {
   WorkerIndex source = kNone;  // Until it starts, only the likely one. The worker itself stands for a stored copy.
   uint8_t redirect_count = 0;
   bool is_started = false;
-  bool is_broadcast = false;                // Most workers will need the object, and may get it through this one.
-  bool follows_relay = false;               // Since `sampled_at`, it may have waited for its source's own download.
-  std::array<LinkSample, 2> sampled_links;  // The counters of its two ends at `sampled_at`.
-  uint64_t sampled_bytes = 0;               // `remaining_bytes` at that time.
+  bool is_broadcast = false;                  // Most workers will need the object, and may get it through this one.
+  bool has_relay = false;                     // Its source had no complete replica when it started.
+  bool follows_relay = false;                 // Since `sampled_at`, it may have waited for its source's own download.
+  absl::InlinedVector<TaskIndex, 4> waiters;  // Sorted. The worker's tasks in stage kFetching that read the object.
+  std::array<LinkSample, 2> sampled_links;    // The counters of its two ends at `sampled_at`.
+  uint64_t sampled_bytes = 0;                 // `remaining_bytes` at that time.
   TimeUs sampled_at = 0;
   TimeUs expected_end = 0;
 };
@@ -197,11 +200,18 @@ struct WorkerQueue {
 // Lower is a better choice for a new task: whether queued tasks will take its free slots, its slowdown and its index.
 using IdleOrder = std::tuple<bool, float, WorkerIndex>;
 
-// A worker's requests from one source.
+// A worker's requests from one source. While it has unstarted ones, it is open, or awaits its source's upload window,
+// or is listed for a retry. So only an event or that list leads to another look at it.
 struct SourceQueue {
-  absl::btree_set<std::pair<Priority, Key>> unstarted_requests;
-  LinkLoad load;  // The started requests.
+  static constexpr Priority kUnlisted = std::numeric_limits<Priority>::max();
+
+  Priority open_priority = kUnlisted;     // Of its current entry in WorkerState::open_sources.
+  Priority waiting_priority = kUnlisted;  // Of its current entry in WorkerState::waiting_destinations of the source.
+  uint32_t unstarted_count = 0;
+  bool awaits_retry = false;  // It is listed in WorkerState::retried_sources.
   int64_t requested_bytes = 0;
+  LinkLoad load;                                         // The started requests.
+  MinHeap<std::pair<Priority, Key>> unstarted_requests;  // It may have outdated entries.
 };
 
 struct WorkerState {
@@ -220,6 +230,7 @@ struct WorkerState {
   float link_share = 0;                 // The share of its busy time for which it downloads in the last plan.
   bool is_usable = false;
   bool needs_dispatch = false;
+  bool is_listed_as_loaded = false;
   bool was_interrupted = false;  // The work budget ended its last pass over `open_sources`.
   bool needs_transfers = false;
   uint32_t cpus = 0;            // Its term in PolicyState::usable_cpus.
@@ -229,16 +240,18 @@ struct WorkerState {
   std::array<TimeUs, 2> next_scan_at = {};  // Index 1 is for a stuck worker, whose search has more candidates.
 
   absl::flat_hash_map<Key, FetchRequest> requests;
-  absl::btree_set<std::pair<Key, TaskIndex>> waiters;     // The absent inputs of its tasks in stage kFetching.
+  uint32_t fetching_task_count = 0;                       // Its tasks in stage kFetching.
   absl::flat_hash_map<WorkerIndex, SourceQueue> sources;  // Only sources with requests.
   // Sources from which it may be able to start a download, and destinations that wait for its upload window. Both may
   // have outdated entries.
-  absl::btree_set<std::pair<Priority, WorkerIndex>> open_sources;
-  absl::btree_set<std::pair<Priority, WorkerIndex>> waiting_destinations;
-  // Their first requests wait for disk space or for a broadcast. It may have outdated entries.
+  MinHeap<std::pair<Priority, WorkerIndex>> open_sources;
+  MinHeap<std::pair<Priority, WorkerIndex>> waiting_destinations;
+  // No single event announces that their first requests can start, as when another holder has become the better source.
+  std::vector<WorkerIndex> retried_sources;
+  // Those of `retried_sources` whose first requests wait for disk space. It may have outdated entries.
   absl::btree_set<std::pair<Priority, WorkerIndex>> postponed_sources;
   uint64_t retry_free_bytes = 0;  // `postponed_sources` are retried once this many bytes are free.
-  TimeUs next_retry_at = 0;       // When the requests of all sources are retried.
+  TimeUs next_retry_at = 0;       // When `retried_sources` are opened.
   uint32_t broadcast_count = 0;   // Its started requests with `is_broadcast`.
   LinkBacklog incoming;
   LinkBacklog outgoing;
@@ -248,11 +261,6 @@ struct WorkerState {
   LinkLoad get_source_load(WorkerIndex source) const {
     const auto queue = sources.find(source);
     return queue == sources.end() ? LinkLoad() : queue->second.load;
-  }
-  std::optional<std::pair<Priority, Key>> find_first_unstarted_request(WorkerIndex source) const {
-    const auto queue = sources.find(source);
-    if (queue == sources.end() || queue->second.unstarted_requests.empty()) return std::nullopt;
-    return *queue->second.unstarted_requests.begin();
   }
 };
 
@@ -282,6 +290,8 @@ struct PolicyState {
   double usable_capacity_bytes = 0;
   absl::btree_set<IdleOrder> idle_workers;  // They have a free slot and nothing to start.
   std::deque<WorkerIndex> dispatch_workers;
+  // Those of `dispatch_workers` that have queued tasks. It may have outdated entries.
+  std::deque<WorkerIndex> loaded_workers;
   std::deque<WorkerIndex> transfer_workers;
   std::vector<std::function<void()>> background_results;  // Applied in the next turn, after the core's changes.
   uint64_t random_count = 0;
@@ -314,6 +324,8 @@ struct PolicyState {
 
   void request_dispatch(WorkerIndex worker) {
     if (!std::exchange(workers[worker].needs_dispatch, true)) dispatch_workers.push_back(worker);
+    if (!workers[worker].queues.empty() && !std::exchange(workers[worker].is_listed_as_loaded, true))
+      loaded_workers.push_back(worker);
   }
   void request_transfers(WorkerIndex worker) {
     if (!std::exchange(workers[worker].needs_transfers, true)) transfer_workers.push_back(worker);

@@ -13,6 +13,7 @@ uint32_t count_streams(const WorkerEntry& worker) { return std::min<uint32_t>(7 
 constexpr uint32_t kPairStreamCount = 3;
 constexpr uint64_t kStreamBytes = 4 << 20;  // About what one stream has in flight.
 
+constexpr double kPrefetchHeadroomShare = 0.15;
 constexpr TimeUs kMinSampleUs = 350 * kMillisecond;  // A download of this age has reported its progress.
 
 // Small objects count as a fraction of a stream, to cover the round trips.
@@ -26,7 +27,6 @@ bool is_window_open(const LinkLoad& load, uint32_t stream_count) {
 // complete.
 bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEntry& worker,
                 const FetchRequest& request, TaskIndex task) {
-  constexpr double kPrefetchHeadroomShare = 0.15;
   constexpr uint64_t kMinCopiesInFreeSpace = 4;
   if (worker.replicas.contains(key)) return true;
   const uint64_t bytes = job.job.get_size(get_index(key));
@@ -49,17 +49,44 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
   }
   if (!first || std::get<1>(*first) != job.job.get_id()) return false;
   task = job.model.get_task(std::get<2>(*first));
-  return entry.waiters.contains({key, task}) && make_space(state, worker, bytes, job, task);
+  return std::ranges::binary_search(request.waiters, task) && make_space(state, worker, bytes, job, task);
 }
 
 // A prefetch ties its task to the worker, so it waits while the worker has other work and its link has time to spare.
 // Later plans then know the sizes and the speeds. Nor may it slow a broadcast that ready tasks wait for.
-bool should_delay_prefetch(const PolicyState& state, TaskIndex task, const WorkerEntry& worker) {
+bool should_delay_prefetches(const PolicyState& state, const WorkerEntry& worker) {
   constexpr float kMaxLinkShare = 0.8;
   const WorkerState& entry = state.workers[worker.index];
-  if (entry.broadcast_count > 0 && !entry.waiters.empty()) return true;
-  return task != kNone && worker.used_slots >= worker.cpus && entry.queued_slots > 0 &&
-         entry.link_share < kMaxLinkShare;
+  return (entry.broadcast_count > 0 && entry.fetching_task_count > 0) ||
+         (worker.used_slots >= worker.cpus && entry.queued_slots > 0 && entry.link_share < kMaxLinkShare) ||
+         get_usable_bytes(state, worker) < kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes);
+}
+
+bool is_upload_window_open(const WorkerEntry& source) {
+  return is_window_open(source.outgoing, 1 + count_streams(source));
+}
+
+void schedule_retry(WorkerState& worker, WorkerIndex source) {
+  const auto queue = worker.sources.find(source);
+  if (queue != worker.sources.end() && !std::exchange(queue->second.awaits_retry, true))
+    worker.retried_sources.push_back(source);
+}
+
+void await_upload_window(PolicyState& state, WorkerIndex worker, WorkerIndex source, Priority priority) {
+  SourceQueue& queue = state.workers[worker].sources.at(source);
+  if (queue.waiting_priority <= priority) return;
+  queue.waiting_priority = priority;
+  state.workers[source].waiting_destinations.push_entry({priority, worker});
+}
+
+// Removes the first entry of the destinations that wait for `source`. Returns kNone if that entry was outdated.
+WorkerIndex take_waiting_destination(PolicyState& state, WorkerIndex source) {
+  const auto [priority, worker] = state.workers[source].waiting_destinations.pop_first();
+  const auto queue = state.workers[worker].sources.find(source);
+  state.commands.count_lookups(1);
+  if (queue == state.workers[worker].sources.end() || queue->second.waiting_priority != priority) return kNone;
+  queue->second.waiting_priority = SourceQueue::kUnlisted;
+  return worker;
 }
 
 std::array<LinkSample, 2> read_link_counters(const PolicyState& state, const WorkerEntry& worker, WorkerIndex source) {
@@ -85,24 +112,33 @@ void mark_started(PolicyState& state, const WorkerEntry& worker, Key key, const 
     const double own_seconds = static_cast<double>(request.remaining_bytes) / state.cluster.get_link_rate(worker.index);
     request.source = choice.source;
     request.is_started = true;
-    request.follows_relay =
+    request.has_relay = request.follows_relay =
         choice.source != worker.index && !state.core.get_worker(choice.source).has_present_replica(key);
     request.expected_end = state.core.get_time() + to_microseconds(std::max(choice.seconds, own_seconds));
     start_sample(state, worker, request);
   });
 }
 
-// Handles the worker's first unstarted request from `source`. Returns false if that must wait.
-bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex source) {
+// Handles the worker's first unstarted request from `source`, unless its priority is later than `max_priority`. Returns
+// false if it must wait.
+bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex source, Priority max_priority) {
   WorkerState& entry = state.workers[worker.index];
-  const auto first = entry.find_first_unstarted_request(source);
+  const auto first = find_first_request(entry, source, entry.sources.at(source));
   if (!first) return true;
-  const Key key = first->second;
-  const FetchRequest request = entry.requests.at(key);
+  const auto [priority, key] = *first;
+  state.commands.count_lookups(1);
+  if (priority > max_priority || (is_prefetch(priority) && should_delay_prefetches(state, worker)))
+    return open_source(state, worker.index, source), false;
+  const FetchRequest& request = entry.requests.at(key);
   const JobState& job = state.get_job(key);
   const Object& object = job.job.objects[get_index(key)];
+  if (const WorkerEntry& holder = state.core.get_worker(source);
+      object.holders.size() == 1 && object.holders.front() == source && source != worker.index &&
+      !is_upload_window_open(holder) && state.core.is_source(holder)) {
+    return await_upload_window(state, worker.index, source, priority), false;
+  }
   const TaskIndex task = find_consumer(state, job, key, worker.index, request.task);
-  state.commands.count_lookups(4);
+  state.commands.count_lookups(3);
   if (worker.has_present_replica(key) || !job.job.can_prefetch(get_index(key)) || object.reference_count == 0 ||
       (task == kNone && request.task != kNone)) {
     finish_fetch(state, worker.index, key);
@@ -111,39 +147,36 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
   if (const Download* download = worker.find_download(key); download != nullptr && download->source != kNone) {
     mark_started(state, worker, key,
                  {download->source == kClientSource ? source : get_request_source(worker, download->source)});
-    open_source(state, worker.index, source);
     return true;
   }
-  if ((is_prefetch(request.priority) && should_delay_prefetch(state, task, worker)) ||
-      !find_space(state, job, key, worker, request, task)) {
+  if (!find_space(state, job, key, worker, request, task)) {
     // A second copy must not block the inputs behind it. It will be requested again.
     if (request.task == kNone && !is_prefetch(request.priority)) return erase_request(state, worker.index, key), true;
     entry.postponed_sources.emplace(request.priority, source);
     entry.retry_free_bytes = worker.get_free_bytes() + worker.capacity_bytes / 64;
-    return false;
+    return schedule_retry(entry, source), false;
   }
   const SourceChoice choice = choose_source(state, job.job, get_index(key), worker);
   if (choice.source == kNone) {
     entry.next_retry_at = 0;
-    return false;
+    return schedule_retry(entry, source), false;
   }
   const bool is_pair_full =
       !is_window_open(entry.get_source_load(choice.source), kPairStreamCount) &&
-      (!entry.open_sources.empty() || !is_window_open(worker.incoming, count_streams(worker) / 2));
-  const bool is_source_full = !is_window_open(state.core.get_worker(choice.source).outgoing,
-                                              1 + count_streams(state.core.get_worker(choice.source)));
-  if (is_pair_full || is_source_full) {
+      (has_open_source(state, worker) || !is_window_open(worker.incoming, count_streams(worker) / 2));
+  if (is_pair_full || !is_upload_window_open(state.core.get_worker(choice.source))) {
     if (choice.source != source) {
       edit_request(state, worker.index, key, [&](FetchRequest& edited) { edited.source = choice.source; });
-      entry.open_sources.erase({request.priority, choice.source});
+      if (SourceQueue& queue = entry.sources.at(choice.source); queue.open_priority == priority)
+        queue.open_priority = SourceQueue::kUnlisted;
     }
-    if (!is_pair_full) state.workers[choice.source].waiting_destinations.emplace(request.priority, worker.index);
-    return false;
+    if (!is_pair_full) await_upload_window(state, worker.index, choice.source, priority);
+    return schedule_retry(entry, choice.source), false;
   }
   const WorkerIndex download_source = choice.source == worker.index ? kStoreSource : choice.source;
-  if (!state.commands.start_fetch(key, worker.index, download_source, request.task == kNone)) return false;
+  if (!state.commands.start_fetch(key, worker.index, download_source, request.task == kNone))
+    return schedule_retry(entry, source), false;
   mark_started(state, worker, key, choice);
-  open_source(state, worker.index, source);
   return true;
 }
 
@@ -164,12 +197,14 @@ bool start_downloads(PolicyState& state, const WorkerEntry& worker, const WorkBu
     const size_t postponed_count = postponed_sources.size();
     for (size_t count = 0; should_retry && count < std::min(postponed_count, kRetryCount); ++count)
       open_source(state, worker.index, postponed_sources.extract(postponed_sources.begin()).value().second);
-    while (!entry.open_sources.empty() && can_start_download(state, worker)) {
+    while (can_start_download(state, worker) && has_open_source(state, worker)) {
       entry.was_interrupted = budget.is_spent();
       if (entry.was_interrupted) return false;
-      start_request(state, worker, entry.open_sources.extract(entry.open_sources.begin()).value().second);
+      const auto [priority, source] = entry.open_sources.pop_first();
+      entry.sources.at(source).open_priority = SourceQueue::kUnlisted;
+      start_request(state, worker, source, priority);
     }
-    has_progressed = postponed_sources.size() < postponed_count && entry.open_sources.empty();
+    has_progressed = postponed_sources.size() < postponed_count && !has_open_source(state, worker);
   }
   return true;
 }
@@ -190,7 +225,7 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
     state.workers[request.source].outgoing.carried_bytes += bytes;
     // A download that keeps up with its relay says nothing about the two links, and ends when the relay does.
     const auto& relays = state.workers[request.source].requests;
-    const auto relay = relays.find(change.key);
+    const auto relay = request.has_relay ? relays.find(change.key) : relays.end();
     if (relay != relays.end() &&
         static_cast<double>(remaining_bytes) <=
             static_cast<double>(relay->second.remaining_bytes) + static_cast<double>(change.bytes) + 2 * burst_bytes) {
@@ -276,20 +311,32 @@ void shorten_relay_chain(PolicyState& state, const WorkerEntry& holder, Key key)
 
 }  // namespace
 
+bool has_open_source(PolicyState& state, const WorkerEntry& worker) {
+  const auto first = find_first_open_source(state.workers[worker.index]);
+  return first && !(is_prefetch(first->first) && should_delay_prefetches(state, worker));
+}
+
+void release_destinations(PolicyState& state, WorkerIndex source) {
+  while (!state.workers[source].waiting_destinations.empty()) {
+    if (const WorkerIndex worker = take_waiting_destination(state, source); worker != kNone)
+      open_source(state, worker, source);
+  }
+}
+
 void start_transfers(PolicyState& state) {
   const WorkBudget budget = state.make_budget(WorkBudget::kTransfers);
   for (; !state.transfer_workers.empty(); state.transfer_workers.pop_front()) {
     const WorkerEntry& worker = state.core.get_worker(state.transfer_workers.front());
     WorkerState& entry = state.workers[worker.index];
     // With a full window this goes on while the destinations find other sources, such as the one that has just started.
-    for (bool has_started = false; !entry.waiting_destinations.empty() &&
-                                   (has_started || is_window_open(worker.outgoing, 1 + count_streams(worker)));) {
-      const WorkerEntry& destination =
-          state.core.get_worker(entry.waiting_destinations.extract(entry.waiting_destinations.begin()).value().second);
-      if (can_start_download(state, destination)) {
-        has_started = start_request(state, destination, worker.index);
+    for (bool has_started = false;
+         !entry.waiting_destinations.empty() && (has_started || is_upload_window_open(worker));) {
+      const WorkerIndex index = take_waiting_destination(state, worker.index);
+      if (index == kNone) continue;
+      if (const WorkerEntry& destination = state.core.get_worker(index); can_start_download(state, destination)) {
+        has_started = start_request(state, destination, worker.index, SourceQueue::kUnlisted);
       } else {
-        open_source(state, destination.index, worker.index);
+        open_source(state, index, worker.index);
       }
     }
     if (!start_downloads(state, worker, budget)) return;
@@ -333,12 +380,18 @@ void retry_transfers(PolicyState& state, WorkerIndex worker) {
   constexpr TimeUs kPausePerSourceUs = 20 * kMillisecond;
   WorkerState& entry = state.workers[worker];
   const TimeUs now = state.core.get_time();
-  if (now < entry.next_retry_at || !can_start_download(state, state.core.get_worker(worker))) return;
+  // A plan or a claim may have ended the delay of its prefetches.
+  if (!entry.open_sources.empty()) state.request_transfers(worker);
+  if (now < entry.next_retry_at || entry.retried_sources.empty()) return;
   // It differs between workers, so that they do not all retry in one tick.
   const TimeUs max_pause_us = kSecond + static_cast<TimeUs>(mix_bits(worker) % kSecond);
   entry.next_retry_at = now + std::min(max_pause_us, kPausePerSourceUs * std::ssize(entry.sources));
   entry.postponed_sources.clear();
-  for (const auto& [source, queue] : entry.sources) open_source(state, worker, source);
+  state.commands.count_lookups(entry.retried_sources.size());
+  for (const WorkerIndex source : std::exchange(entry.retried_sources, {})) {
+    if (const auto queue = entry.sources.find(source); queue != entry.sources.end()) queue->second.awaits_retry = false;
+    open_source(state, worker, source);
+  }
 }
 
 }  // namespace handoff::policy
