@@ -49,7 +49,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     const auto on_done = [this, self = shared_from_this()](absl::StatusOr<FileDescriptor> socket) {
       endpoints_ = connector_.lock()->get_endpoints();
       if (!socket.ok()) return fail(socket.status());
-      if (adopt_socket(*std::move(socket))) start_handshake();
+      if (adopt_socket(*std::move(socket)) && start_handshake()) wait_for_input();
     };
     const auto connector = std::make_shared<Connector>(*io_context_, on_done);
     connector_ = connector;
@@ -58,7 +58,11 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   void start_accepting(FileDescriptor socket) {
     start_timer(options_.handshake_timeout_us);
-    if (adopt_socket(std::move(socket))) start_handshake();
+    if (!adopt_socket(std::move(socket)) || !start_handshake()) return;
+    // A ClientHello that has arrived is answered before further connections are accepted.
+    asio::post(*io_context_, [this, self = shared_from_this()] {
+      if (state_ != State::kClosed) read_socket();
+    });
   }
 
   void set_callbacks(ConnectionCallbacks callbacks) override {
@@ -195,12 +199,12 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     return status.ok();
   }
 
-  void start_handshake() {
+  bool start_handshake() {
     local_address_ = get_socket_address(socket_.native_handle());
     peer_address_ = get_socket_peer_address(socket_.native_handle());
-    if (const absl::Status status = session_.process_input({}, incoming_); !status.ok()) return fail(status);
-    flush();
-    wait_for_input();
+    const absl::Status status = session_.process_input({}, incoming_);
+    status.ok() ? flush() : fail(status);
+    return status.ok();
   }
 
   void wait_for_input() {
@@ -241,11 +245,13 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   void decrypt_input(std::string_view input) {
     const bool was_established = session_.is_established();
+    const bool had_traffic_key = session_.has_traffic_key();
     if (const absl::Status status = session_.process_input(input, incoming_); !status.ok()) {
       send_queue(ciphertext_);  // The alert tells the peer the cause.
       return fail(status);
     }
     if (!was_established || !ciphertext_.empty()) flush();
+    if (!had_traffic_key && session_.has_traffic_key()) run_callback(&ConnectionCallbacks::on_answered);
     if (was_established || !session_.is_established() || !is_open()) return;
     timer_.cancel();
     if (get_role() == PeerRole::kWorker || get_role() == PeerRole::kMember) {

@@ -32,6 +32,8 @@ struct ConnectionCallbacks {
   std::function<void()> on_drained;                      // A flush that had to wait for the socket is complete.
   // The last callback. Not called after close(). kUnauthenticated: the peer rejected the secret.
   std::function<void(const absl::Status& cause)> on_closed;
+  // On the listening side, before on_connected: the peer's first message was made with the secret, and is answered.
+  std::function<void()> on_answered;
 };
 
 // An authenticated, encrypted, ordered stream of frames. Dropping the last reference closes it, which must happen

@@ -8,6 +8,7 @@
 #include <asio/steady_timer.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/log.h"
 #include "base/parallel.h"
@@ -66,7 +67,8 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
   }
 
   bool can_evict() const {
-    return !handshakes_.empty() && get_time_us() - handshakes_.begin()->second.accepted_at_us >= kMinEvictionAgeUs;
+    return !unanswered_ids_.empty() &&
+           get_time_us() - handshakes_.at(*unanswered_ids_.begin()).accepted_at_us >= kMinEvictionAgeUs;
   }
 
   void accept_connections() {
@@ -81,10 +83,15 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
         warn_occasionally(make_errno_status(error_number, "accept"));
         if (!can_evict()) return pause_accepting();
       }
-      if (is_full || !socket.is_open()) handshakes_.erase(handshakes_.begin());
+      if (is_full || !socket.is_open()) take_handshake(*unanswered_ids_.begin());
       if (socket.is_open()) start_handshake(std::move(socket));
     }
     wait_for_connection();
+  }
+
+  std::shared_ptr<Connection> take_handshake(uint64_t id) {
+    unanswered_ids_.erase(id);
+    return std::move(handshakes_.extract(id).mapped().connection);
   }
 
   void start_handshake(FileDescriptor socket) {
@@ -92,16 +99,18 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
     ConnectionCallbacks callbacks;
     callbacks.on_connected = [this, id] {
       const auto self = shared_from_this();  // on_accept_ may drop the listener.
-      std::shared_ptr<Connection> connection = std::move(handshakes_.extract(id).mapped().connection);
+      std::shared_ptr<Connection> connection = take_handshake(id);
       connection->set_callbacks({});
       on_accept_(std::move(connection));
     };
     callbacks.on_closed = [this, id](const absl::Status& cause) {
-      const auto node = handshakes_.extract(id);
+      const std::shared_ptr<Connection> connection = take_handshake(id);
       if (absl::IsUnauthenticated(cause)) {
-        warn_occasionally(add_context(cause, "peer " + format_address(node.mapped().connection->get_peer_address())));
+        warn_occasionally(add_context(cause, "peer " + format_address(connection->get_peer_address())));
       }
     };
+    callbacks.on_answered = [this, id] { unanswered_ids_.erase(id); };
+    unanswered_ids_.insert(id);
     handshakes_[id] = {
         Connection::accept(io_context_, tls_, std::move(socket), std::move(callbacks), options_.connection),
         get_time_us()};
@@ -121,7 +130,9 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
   asio::posix::stream_descriptor socket_;
   asio::steady_timer timer_;
   const AcceptCallback on_accept_;
-  std::map<uint64_t, Handshake> handshakes_;  // Oldest first.
+  std::map<uint64_t, Handshake> handshakes_;
+  // Oldest first. Only these are evicted: a busy peer whose handshake was answered would repeat the work of both sides.
+  std::set<uint64_t> unanswered_ids_;
   std::vector<std::shared_ptr<TcpListener>> further_listeners_;
   uint64_t next_handshake_id_ = 0;
   TimeUs next_warning_at_us_ = 0;

@@ -9,7 +9,8 @@ namespace handoff {
 
 struct ListenerOptions {
   ConnectionOptions connection;
-  // Beyond this many connections in their handshake, or a quarter of RLIMIT_NOFILE, the oldest is closed.
+  // Beyond this many connections in their handshake, or a quarter of RLIMIT_NOFILE, the oldest that has not shown the
+  // secret is closed. Without one, further connections wait in the kernel's backlog.
   size_t max_unauthenticated_count = 1024;
   // Threads that accept and perform the handshakes. With 0, the listener's io_context does.
   size_t handshake_thread_count = 0;

@@ -28,6 +28,8 @@ class TlsSession {
   void encrypt_bytes(std::string_view plaintext) { sender_->encrypt_bytes(plaintext, *output_); }
 
   bool is_established() const { return ssl_ == nullptr; }
+  // Without a certificate, the listening side gets this far only with a ClientHello that was made with the secret.
+  bool has_traffic_key() const { return sender_.has_value(); }
   PeerRole get_role() const { return role_; }
   // Whether the bytes in that direction bypass this session after the handshake.
   bool sends_plaintext() const { return has_plaintext_replies_ && is_server_; }

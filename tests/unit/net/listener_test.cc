@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "echo_server.h"
+#include "net/tls_session.h"
 #include "net/socket.h"
 
 namespace handoff {
@@ -63,6 +64,20 @@ TEST(ListenerTest, EvictsOldestIdleConnectionsForAuthenticatedPeer) {
     const bool is_evicted = index < 5;
     EXPECT_EQ(is_closed_within(idle_sockets[index], is_evicted ? kTestTimeoutUs : 0), is_evicted) << "index=" << index;
   }
+}
+
+TEST(ListenerTest, EvictsNoPeerThatHasShownTheSecret) {
+  const EchoServer server({.connection = kNoHandshakeTimeout, .max_unauthenticated_count = 2});
+  ByteQueue output, input;
+  TlsSession slow_session(server.get_tls(), PeerRole::kClient, false, &output);
+  ASSERT_OK(slow_session.process_input({}, input));
+  const FileDescriptor slow_socket = connect_without_tls(server);
+  ASSERT_OK(write_all(slow_socket.get(), output.get_bytes()));
+  ASSERT_TRUE(wait_for_event(slow_socket, POLLIN, kTestTimeoutUs));
+  const FileDescriptor idle_socket = connect_without_tls(server);
+  EXPECT_EQ(exchange_frame(*server.connect(), "hello"), "hello");
+  EXPECT_TRUE(is_closed_within(idle_socket, kTestTimeoutUs));
+  EXPECT_FALSE(is_closed_within(slow_socket, 0));
 }
 
 TEST(ListenerTest, HandshakeThreadsPassEachConnectionToTheListenersThread) {
