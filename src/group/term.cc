@@ -58,7 +58,7 @@ class Term::Journal final : public JournalBackend {
     return term_->is_checkpoint_requested_;
   }
 
-  absl::Status store_graph(const std::string& token, std::string_view bytes) override {
+  absl::Status store_graph(const std::string& token, std::string bytes) override {
     HANDOFF_RETURN_IF_ERROR(check_graph_token(token));
     const auto result = std::make_shared<std::optional<absl::Status>>();
     const auto finish_store = [term = term_, result](const absl::Status& status) {
@@ -67,7 +67,7 @@ class Term::Journal final : public JournalBackend {
       *result = absl::Status(status.code(), status.message());
       term->state_changed_.notify_all();
     };
-    update_log([token, finish_store, graph = std::make_shared<const std::string>(bytes)](LeaderLog& log) {
+    update_log([token, finish_store, graph = std::make_shared<const std::string>(std::move(bytes))](LeaderLog& log) {
       log.add_graph(token, graph, finish_store);
     });
     std::unique_lock lock(term_->mutex_);

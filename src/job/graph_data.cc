@@ -9,6 +9,7 @@
 #include <type_traits>
 
 #include "base/checksum.h"
+#include "base/populate.h"
 #include "job/job_error.h"
 #include "job/job_graph.h"
 #include "job/job_limits.h"
@@ -111,7 +112,7 @@ void take_array(std::string_view* bytes, uint32_t version, Array* array) {
   uint64_t count = 0;
   take_elements(bytes, &count, 1);
   require_valid(count <= bytes->size() / element_bytes, "length");
-  array->resize(count);
+  resize_and_populate(*array, count);
   if (element_bytes == sizeof(Element)) return take_elements(bytes, array->data(), count);
   for (Element& element : *array) take_elements(bytes, reinterpret_cast<char*>(&element), element_bytes);
 }

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/populate.h"
 #include "base/status.h"
 #include "job/imports.h"
 #include "job/job_limits.h"
@@ -127,7 +128,7 @@ void JobGraph::index_outputs() {
     first_outputs_[task + 1] = first_outputs_[task] + data_.get_outputs(task).size();
   }
   has_optional_outputs_ = std::ranges::any_of(data_.outputs, &OutputRecord::is_optional);
-  producers_.resize(first_outputs_.back());
+  resize_and_populate(producers_, first_outputs_.back());
   is_result_.resize(first_outputs_.back());
   for (TaskIndex task = 0; task < get_task_count(); ++task) {
     ObjectIndex object = first_outputs_[task];
@@ -142,12 +143,12 @@ void JobGraph::index_outputs() {
 void JobGraph::index_edges() {
   remove_repeated_inputs();
   // A counting sort that fills each row from its end, which leaves the offsets at the starts of the rows.
-  consumer_offsets_.resize(get_object_count() + 1);
+  resize_and_populate(consumer_offsets_, get_object_count() + 1);
   for (TaskIndex task = 0; task < get_task_count(); ++task) {
     for (const ObjectIndex object : get_inputs(task)) ++consumer_offsets_[object];
   }
   std::partial_sum(consumer_offsets_.begin(), consumer_offsets_.end(), consumer_offsets_.begin());
-  consumers_.resize(consumer_offsets_.back());
+  resize_and_populate(consumers_, consumer_offsets_.back());
   for (TaskIndex task = get_task_count(); task-- > 0;) {
     for (const ObjectIndex object : get_inputs(task)) consumers_[--consumer_offsets_[object]] = task;
   }

@@ -52,7 +52,7 @@ class JournalBackend {
   virtual bool is_snapshot_requested() const = 0;
 
   // As in GraphStore.
-  virtual absl::Status store_graph(const std::string& token, std::string_view bytes) = 0;
+  virtual absl::Status store_graph(const std::string& token, std::string bytes) = 0;
   virtual absl::Status release_graph(const std::string& token) = 0;
   virtual absl::Status remove_garbage() = 0;
 

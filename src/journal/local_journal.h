@@ -21,7 +21,7 @@ class LocalJournal final : public JournalBackend {
   void start_snapshot(SnapshotEncoder encode) override { journal_.start_snapshot(std::move(encode)); }
   bool is_snapshot_running() const override { return journal_.is_snapshot_running(); }
   bool is_snapshot_requested() const override { return false; }
-  absl::Status store_graph(const std::string& token, std::string_view bytes) override {
+  absl::Status store_graph(const std::string& token, std::string bytes) override {
     return graphs_.store_graph(token, bytes);
   }
   absl::Status release_graph(const std::string& token) override { return graphs_.release_graph(token); }

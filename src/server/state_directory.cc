@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "base/parallel.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "journal/journal_directory.h"
@@ -53,10 +54,14 @@ absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_d
                                           Scheduler& scheduler, const LeaseKeeperFactory& start_keeper) {
   const TimeUs start_us = get_time_us();
   HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(journal_directory, graphs));
+  GraphCache cache(graphs.get_directory(), nullptr, /*keeps_bytes=*/false);
+  // Runs beside the replay.
+  const auto cache_update = std::async(std::launch::async, [&] { cache.update_entries(count_usable_cpus()); });
   std::set<std::string> live_tokens;
   const auto load_graph = [&](const std::string& token) -> absl::StatusOr<PlannedGraph> {
     live_tokens.insert(token);
-    HANDOFF_ASSIGN_OR_RETURN(const LoadedGraph loaded, load_and_parse_graph(graphs, token));
+    cache_update.wait();
+    HANDOFF_ASSIGN_OR_RETURN(const LoadedGraph loaded, cache.take_graph(token));
     return loaded.parsed;
   };
   RecoveryHandlers handlers = make_recovery_handlers(scheduler);
@@ -90,9 +95,11 @@ absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_
 }
 
 absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,
-                                                           std::string_view graph_bytes) {
+                                                           std::string graph_bytes) {
   HANDOFF_ASSIGN_OR_RETURN(std::shared_ptr<const JobGraph> graph, JobGraph::parse(graph_bytes));
-  auto store_status = std::async(std::launch::async, [&] { return journal.store_graph(token, graph_bytes); });
+  auto store_status = std::async(std::launch::async, [&] {
+// The bytes are freed before the job's tables have reached their size.
+return journal.store_graph(token, std::exchange(graph_bytes, {})); });
   std::shared_ptr<Job> job = prepare_job(std::move(graph));
   HANDOFF_RETURN_IF_ERROR(add_context(store_status.get(), "the scheduler cannot store the job"));
   return job;

@@ -35,6 +35,6 @@ absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_
 
 // Validates a submitted graph, stores it durably and plans it. Slow for a large graph; callable on any thread.
 absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,
-                                                           std::string_view graph_bytes);
+                                                           std::string graph_bytes);
 
 }  // namespace handoff
