@@ -42,7 +42,8 @@ absl::Status write_with(size_t size_bytes, Transfer transfer) {
   return written_bytes == size_bytes ? absl::OkStatus() : make_errno_status(EIO, "write");
 }
 
-absl::Status write_and_rename(const fs::path& temporary_path, const fs::path& path, std::span<const std::string_view> parts, mode_t mode) {
+absl::Status write_and_rename(const fs::path& temporary_path, const fs::path& path,
+                              std::span<const std::string_view> parts, mode_t mode) {
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
   for (const std::string_view part : parts) HANDOFF_RETURN_IF_ERROR(write_all(file.get(), part));
   HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));

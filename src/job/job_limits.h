@@ -5,18 +5,18 @@
 
 namespace handoff {
 
-inline constexpr uint64_t kMaxJsonLinesBytes = uint64_t{4} << 30;
+inline constexpr uint64_t kMaxJsonLinesBytes = uint64_t{8} << 30;
 inline constexpr uint64_t kMaxJsonLineBytes = 256 << 20;
-inline constexpr uint64_t kMaxJsonLineValueCount = 6'000'000;  // More than a job line with kMaxTaskCount files has.
+inline constexpr uint64_t kMaxJsonLineValueCount = 6'000'000;  // A job line may list over 5 million files.
 inline constexpr uint64_t kMaxTomlBytes = 16 << 20;
 inline constexpr uint64_t kMaxTomlKeyDepth = 32;
 inline constexpr uint64_t kMaxSheetBytes = 64 << 20;
 inline constexpr uint64_t kMaxSheetColumnCount = 1000;
 
 inline constexpr uint64_t kMaxHoldMs = uint64_t{365} * 24 * 3600 * 1000;
-inline constexpr uint64_t kMaxTaskCount = 5'000'000;
-inline constexpr uint64_t kMaxObjectCount = 50'000'000;
-inline constexpr uint64_t kMaxInputCount = 200'000'000;
+inline constexpr uint64_t kMaxTaskCount = 12'000'000;
+inline constexpr uint64_t kMaxObjectCount = 120'000'000;
+inline constexpr uint64_t kMaxInputCount = 240'000'000;
 inline constexpr uint64_t kMaxValueCount = 200'000'000;  // Variables of all tasks, or cells of joined tables.
 
 inline constexpr uint64_t kMaxInputsPerTask = 500'000;

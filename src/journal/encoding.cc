@@ -77,7 +77,8 @@ absl::StatusOr<std::string> read_checksummed_file(const std::filesystem::path& p
     return make_corruption_error(path, sizeof(header) + std::min<uint64_t>(bytes.size(), size_bytes),
                                  fmt::format("the payload has size={}, expected size={}", bytes.size(), size_bytes));
   }
-  if (compute_payload_crc(bytes) != crc) return make_corruption_error(path, sizeof(header), "the payload fails its CRC");
+  if (compute_payload_crc(bytes) != crc)
+    return make_corruption_error(path, sizeof(header), "the payload fails its CRC");
   return bytes;
 }
 

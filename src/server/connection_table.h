@@ -18,7 +18,7 @@ namespace handoff {
 // request per client. Not thread-safe: belongs to the thread that runs the connections' io_context.
 class ConnectionTable {
  public:
-  static constexpr uint64_t kMaxGraphBytes = uint64_t{4} << 30;
+  static constexpr uint64_t kMaxGraphBytes = uint64_t{8} << 30;
   // A connection that has this much unsent when another frame is queued is closed. It is well above the largest
   // assignment.
   static constexpr size_t kMaxQueuedBytes = size_t{128} << 20;

@@ -77,9 +77,10 @@ void EventLoop::handle_client_request(ConnectionId id, const pb::ClientRequest& 
 
 void EventLoop::handle_graph(ConnectionId id, std::string token, std::string graph_bytes) {
   asio::post(graph_pool_, [this, id, token = std::move(token), bytes = std::move(graph_bytes)]() mutable {
-    asio::post(io_context_, [this, id, token, job = store_and_prepare_job(*journal_, token, std::move(bytes))]() mutable {
-      finish_submit(id, token, std::move(job));
-    });
+    asio::post(io_context_,
+               [this, id, token, job = store_and_prepare_job(*journal_, token, std::move(bytes))]() mutable {
+                 finish_submit(id, token, std::move(job));
+               });
   });
 }
 

@@ -21,7 +21,8 @@ class GraphCache {
   using GraphFetcher = std::function<std::optional<std::string>(const std::string& token)>;
 
   // The leader of a group needs the bytes, to send them to a member that lacks them.
-  explicit GraphCache(const std::filesystem::path& directory, GraphFetcher fetch_graph = nullptr, bool keeps_bytes = true)
+  explicit GraphCache(const std::filesystem::path& directory, GraphFetcher fetch_graph = nullptr,
+                      bool keeps_bytes = true)
       : graphs_(directory), fetch_graph_(std::move(fetch_graph)), keeps_bytes_(keeps_bytes) {}
 
   // Loads the new graphs of the directory, and drops the removed ones. Returns the tokens of the new ones that are

@@ -98,8 +98,9 @@ absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journ
                                                            std::string graph_bytes) {
   HANDOFF_ASSIGN_OR_RETURN(std::shared_ptr<const JobGraph> graph, JobGraph::parse(graph_bytes));
   auto store_status = std::async(std::launch::async, [&] {
-// The bytes are freed before the job's tables have reached their size.
-return journal.store_graph(token, std::exchange(graph_bytes, {})); });
+    // The bytes are freed before the job's tables have reached their size.
+    return journal.store_graph(token, std::exchange(graph_bytes, {}));
+  });
   std::shared_ptr<Job> job = prepare_job(std::move(graph));
   HANDOFF_RETURN_IF_ERROR(add_context(store_status.get(), "the scheduler cannot store the job"));
   return job;

@@ -3,8 +3,8 @@
 #include <sys/resource.h>
 
 #include "echo_server.h"
-#include "net/tls_session.h"
 #include "net/socket.h"
+#include "net/tls_session.h"
 
 namespace handoff {
 namespace {
