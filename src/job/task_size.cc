@@ -1,6 +1,9 @@
 #include "job/task_size.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <array>
 
 #include "job/job_error.h"
 #include "job/job_limits.h"
@@ -34,14 +37,7 @@ uint64_t count_list_bytes(std::string_view list) {
 
 std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
   const GraphData& data = graph.get_data();
-  std::vector<uint64_t> template_bytes;
-  for (const TaskTemplate& source : data.templates) {
-    uint64_t& size_bytes = template_bytes.emplace_back();
-    for (const StringId list :
-         {source.arguments, source.environment, source.variable_names, source.resources, source.output_patterns}) {
-      size_bytes += count_list_bytes(data.get_string(list));
-    }
-  }
+  absl::flat_hash_map<uint32_t, uint64_t> list_bytes_by_template;
   uint64_t max_name_bytes = 0;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     max_name_bytes = std::max(max_name_bytes, count_name_bytes(data, task));
@@ -52,7 +48,12 @@ std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
   }
 
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
-    uint64_t size_bytes = template_bytes[data.tasks[task].template_index];
+    const TaskTemplate& source = data.get_template(task);
+    const std::array lists = {source.arguments, source.environment, source.variable_names, source.resources,
+                              source.output_patterns};
+    uint64_t max_list_bytes = 0;
+    for (const StringId list : lists) max_list_bytes += data.get_string(list).size() * (1 + kElementOverheadBytes);
+    uint64_t size_bytes = 0;
     const size_t value_end = task + 1 < data.tasks.size() ? data.tasks[task + 1].first_value : data.values.size();
     for (size_t index = data.tasks[task].first_value; index < value_end; ++index) {
       if (data.values[index] != kNoValue) size_bytes += data.get_string(data.values[index]).size();
@@ -65,9 +66,14 @@ std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
     const auto inputs = get_row(data.input_offsets, data.input_objects, task);
     const auto outputs = data.get_outputs(task);
     size_bytes += inputs.size() * kInputOverheadBytes;
-    // The longest names give a bound that spares almost every task the loops over its paths.
+    // The longest names give a bound that spares almost every task the loops over its lists and paths.
     const uint64_t max_path_bytes = (inputs.size() + outputs.size()) * (max_name_bytes + max_output_bytes);
-    if (size_bytes + max_path_bytes <= kMaxTaskBytes) continue;
+    if (size_bytes + max_list_bytes + max_path_bytes <= kMaxTaskBytes) continue;
+    const auto [list_bytes, is_new] = list_bytes_by_template.try_emplace(data.tasks[task].template_index);
+    if (is_new) {
+      for (const StringId list : lists) list_bytes->second += count_list_bytes(data.get_string(list));
+    }
+    size_bytes += list_bytes->second;
     for (const OutputRecord& output : outputs) size_bytes += count_output_bytes(data, output);
     for (const ObjectIndex object : inputs) {
       const TaskIndex producer = graph.get_producer(object);
