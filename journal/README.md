@@ -38,7 +38,9 @@ describes the present.
 | [graph-format](graph-format.md) | The stored form of a job's graph |
 | [location-tracking](location-tracking.md) | Knowing each object's holders through restarts |
 | [reference-counting](reference-counting.md) | Deleting an object as soon as nothing needs it |
+| [never-task-repeats](never-task-repeats.md) | Waiting for the outputs of a `never` task before it runs again |
 | [stored-copies](stored-copies.md) | Replicas at a URL, their cleanup, and exports in place of a collector |
+| [early-spills](early-spills.md) | Keeping the CPUs busy in a job that exceeds the disks |
 | [imports](imports.md) | Inputs from URLs as tasks, how far they run ahead, and writes that land late |
 | [rollback](rollback.md) | Reruns that change bytes |
 | [heartbeats](heartbeats.md) | Keeping leases while the scheduler is saturated |

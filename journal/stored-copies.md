@@ -61,7 +61,7 @@ The simulator ran `bench/generate_workload.py compute --workers 8 --scale 2 --si
 | 250 MB disks | Fails for space | 2,359 s, 15.9 GB spilled |
 
 These runs had the stall steps of 0.5.0. With the four steps that replaced them, the second row took 169 s, and the last two 718 s and 2,417 s.
-A job that exceeds its disks finishes, but slowly: only a stall spills, and a stall starts one task at a time.
+At that time only a stall spilled, and a stall starts one task at a time. [Early spills](early-spills.md) ended that.
 
 On real processes, `run --local 2` with one tiny result per task took 0.12 s for 100 tasks and 2.9 s for 10,000 with a collector, and 0.20 s and 22 s
 with a `file://` results URL. Those are single runs on a machine with a load of about 90 on 32 cores. The tasks had long finished while the exports went on.

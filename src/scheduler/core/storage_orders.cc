@@ -272,6 +272,7 @@ void cancel_storage_orders(State& state, WorkerEntry& worker) {
 }
 
 void schedule_storage_retries(State& state) {
+  spill_ahead(state);
   StorageState& storage = state.storage;
   for (const auto& [prefix, deletes] : storage.deletes) storage.due_deletes.insert(prefix);
   storage.unexported_tasks.merge(std::exchange(storage.export_retries, {}));

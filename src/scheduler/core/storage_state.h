@@ -46,6 +46,7 @@ struct JobStorage {
   // By task, until an attempt of it ends in another way than with OUTCOME_STORAGE_UNAVAILABLE.
   absl::btree_map<TaskIndex, StorageFailures> source_outages;
   uint64_t bytes_in_store = 0;
+  int64_t serial_peak_bytes = 0;  // The highest that spill_ahead has seen. Spills do not lower it.
 
   const StorageQueue& get_queue(StorageKind kind, WorkerIndex worker) const {
     static const StorageQueue kEmptyQueue;

@@ -81,6 +81,43 @@ uint32_t find_next_use(const Job& job, ObjectIndex object) {
   return rank;
 }
 
+// Beyond four fifths of the pool, admission lets no task start ahead of the serial order.
+bool exceeds_pool(const State& state, const Job& job) {
+  const AdmissionState& admission = state.admission;
+  return !job.is_stopped &&
+         job.storage.serial_peak_bytes > std::max(admission.largest_disk_bytes, admission.capacity_bytes / 5 * 4);
+}
+
+// Spills the replicas whose next reader is not ready, until three fifths of the disk are free or can be evicted. It
+// evicts them until a third is free, because the policy gives a worker only the work that its free space can take.
+// journal/early-spills.md has other shares.
+void spill_waiting_replicas(State& state, WorkerEntry& worker) {
+  const uint64_t target_bytes = worker.capacity_bytes / 5 * 3;
+  if (worker.get_free_bytes() >= target_bytes) return;
+  state.metrics.lookup_count += worker.replicas.size();
+  std::vector<Key> kept_keys;
+  std::vector<std::pair<uint32_t, Key>> stored_keys;  // With the rank of their next use.
+  for (const Key key : worker.list_replicas()) {
+    const Job& job = state.get_job(key);
+    const uint32_t rank = find_next_use(job, get_index(key));
+    const TaskIndex task = rank == kNone ? kNone : job.plan->task_order[rank];
+    const bool is_due = task != kNone && (job.tasks[task].is_ready || job.get_row(task).state != TaskState::kPending);
+    if (is_due || !exceeds_pool(state, job)) {
+      kept_keys.push_back(key);
+    } else if (job.is_in_store(get_index(key)) && worker.get_replica_state(key) == ReplicaState::kDurable) {
+      stored_keys.emplace_back(rank, key);
+    }
+  }
+  std::ranges::sort(stored_keys, std::greater());
+  for (const Key key : stored_keys | std::views::values) {
+    if (worker.get_free_bytes() >= worker.capacity_bytes / 3) break;
+    if (get_eviction_cost(state, state.get_job(key), get_index(key), worker) == EvictionCost::kNone &&
+        state.stall.evicted_replicas.emplace(key, worker.index).second)
+      evict_replica(state, state.get_job(key), get_index(key), worker);
+  }
+  spill_replicas(state, worker, target_bytes, kept_keys);
+}
+
 // A worker may lack a mount or have faulty memory. So a second worker must confirm the loss, if there is one. All
 // workers may share that fault, so the last copy of what cannot be recomputed is awaited as long as an absent worker.
 bool confirm_loss(State& state, Job& job, ObjectIndex object, const WorkerEntry& worker) {
@@ -155,6 +192,27 @@ uint64_t spill_replicas(State& state, WorkerEntry& worker, uint64_t bytes, std::
     spilled_bytes += size_bytes;
   }
   return spilled_bytes;
+}
+
+void spill_ahead(State& state) {
+  const AdmissionState& admission = state.admission;
+  if (state.is_in_grace_period() || admission.capacity_bytes == 0) return;
+  bool has_large_job = false;
+  for (Job* job : state.live_jobs | std::views::values) {
+    // The first estimates are rough, and do not matter while the disks are empty.
+    if (job->has_store() && admission.held_bytes > admission.capacity_bytes / 5) {
+      const int64_t peak_bytes = job->booking.in_order_bytes + job->booking.profile.get_peak(2 * job->tasks.size());
+      job->storage.serial_peak_bytes = std::max(job->storage.serial_peak_bytes, peak_bytes);
+    }
+    has_large_job |= exceeds_pool(state, *job);
+  }
+  if (!has_large_job) return;
+  const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorklist);
+  const size_t start = mix_bits(++state.target_choice_count) >> 1;
+  for (size_t step = 0; step < state.live_workers.size() && !budget.is_spent(); ++step) {
+    WorkerEntry& worker = state.get_worker(state.live_workers[(start + step) % state.live_workers.size()]);
+    if (state.is_usable(worker)) spill_waiting_replicas(state, worker);
+  }
 }
 
 void review_stored_copy(State& state, Job& job, ObjectIndex object) {

@@ -19,6 +19,9 @@ bool request_stored_copy(State& state, Job& job, ObjectIndex object);
 // Has replicas of `worker` written to their jobs' stores until make_space could free `bytes`, except those of the
 // sorted `kept_keys`. Those that are read last go first. Returns the bytes that are being written or wait for a retry.
 uint64_t spill_replicas(State& state, WorkerEntry& worker, uint64_t bytes, std::span<const Key> kept_keys);
+// Spills the replicas of jobs that exceed the pool before the disks are full, so that their tasks need not wait for a
+// stall. One call covers as many workers as the work budget allows.
+void spill_ahead(State& state);
 // Continues a spill of `object`, and notes if it needs a replica that no consumer would fetch.
 void review_stored_copy(State& state, Job& job, ObjectIndex object);
 // Downloads the first of those replicas.

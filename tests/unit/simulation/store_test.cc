@@ -1,6 +1,8 @@
 // Scenarios whose jobs have a store.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "job/job_file.h"
 #include "simulation/random_scenario.h"
 #include "simulation/simulation.h"
 #include "simulation/store_scenario.h"
@@ -15,6 +17,46 @@ TEST(StoreTest, CollectorGetsResultThatOnlyTheStoreHas) {
     add_storage(scenario, /*exports_results=*/false);
     EXPECT_EQ(run_simulation(scenario).violation, "") << "seed=" << seed;
   }
+}
+
+// 60 tasks of 2 s write 600 MB for 10 joint tasks, on four workers with one CPU each.
+pb::JobStatus run_cohort(uint64_t disk_limit_bytes) {
+  std::string text;
+  for (int sample = 0; sample < 60; ++sample) {
+    std::string outputs, sizes;
+    for (int region = 0; region < 10; ++region) {
+      outputs += fmt::format(R"({}"r{}")", region == 0 ? "" : ",", region);
+      sizes += fmt::format(R"(,"r{}:1000000")", region);
+    }
+    text += fmt::format(R"({{"name":"call-{0}","outputs":[{1}],"command":["task","call-{0}","--sleep-ms","2000"{2}]}})",
+                        sample, outputs, sizes) +
+            "\n";
+  }
+  for (int region = 0; region < 10; ++region) {
+    std::string inputs;
+    for (int sample = 0; sample < 60; ++sample)
+      inputs += fmt::format(R"({}"call-{}/r{}")", sample == 0 ? "" : ",", sample, region);
+    text +=
+        fmt::format(R"({{"name":"joint-{0}","inputs":[{1}],"command":["task","joint-{0}"]}})", region, inputs) + "\n";
+  }
+  const SimulationResult result =
+      run_simulation({.workers = std::vector<WorkerSettings>(4, {.disk_limit_bytes = disk_limit_bytes}),
+                      .jobs = {{.graph = add_store(*compile_json_lines(text).value().graph), .may_exceed_disks = true}},
+                      .deadline = 1000 * kSecond});
+  EXPECT_EQ(result.violation, "");
+  return result.job_statuses.at(0);
+}
+
+TEST(StoreTest, JobThatExceedsTheDisksKeepsTheCpusBusy) {
+  const pb::JobStatus status = run_cohort(80'000'000);
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_LT(status.elapsed_seconds(), 45);  // The tasks take 30 s on all CPUs.
+}
+
+TEST(StoreTest, JobThatFillsTwoThirdsOfThePoolSpillsNothing) {
+  const pb::JobStatus status = run_cohort(225'000'000);
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_EQ(status.bytes_spilled(), 0U);
 }
 
 }  // namespace

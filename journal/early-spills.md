@@ -1,0 +1,41 @@
+# Spilling before the disks are full
+
+## Problem
+
+Only a stall wrote replicas to the store, and a stall starts one task at a time. A job that exceeded its disks took up to 29 times its work bound.
+
+## The rule
+
+A job spills early if its serial order needs over four fifths of the pool, where admission stops starting tasks ahead of that order, and more than the
+largest disk, which is the most that the guarantees call fitting. The peak counts only what the order itself holds. What tasks have written ahead of it fills any
+disks, and says nothing about the job. The highest peak is remembered in bytes and not as a flag: spills lower the present peak, and a flag that was set while
+the first workers joined would have stayed set on the full fleet.
+
+## Measurements
+
+Seconds in the simulator, with 8 workers of one CPU, links of 100 MB/s and half of that to the store. Each figure is one run. `compute` and `shuffle` are from
+`bench/generate_workload.py --workers 8 --size-scale 1`, the first with `--scale 2`. `cohort` has 200 samples that write 4 GB for 40 joint tasks.
+
+| Job (work bound) | Disks | Only stalls spill | Spill until 2/5 can be freed | Until 3/5 | And evict until 1/3 is free | GB spilled before | Now |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `cohort` (92) | 800 MB | 95 | 95 | 95 | 95 | 0 | 0 |
+| | 600 MB | 186 | 100 | 97 | 94 | 0 | 2.6 |
+| | 200 MB | Not finished in 100 s of CPU time | 111 | 113 | 97 | | 3.8 |
+| `compute` (84) | 700 MB | 135 | 135 | 135 | 139 | 0 | 0 |
+| | 500 MB | 690 | 145 | 153 | 128 | 0.6 | 36 |
+| | 350 MB | 1,653 | | 189 | 188 | 7.4 | 38 |
+| | 250 MB | 2,427 | 461 | 274 | 230 | 16 | 37 |
+| `shuffle` (15 on large disks) | 500 MB | 718 | 203 | 79 | 78 | 6.2 | 9.1 |
+
+The last column of times also has a later version of the policy, which explains the 139 s. `compute` writes 41.5 GB, so its spills alone take 90 s of all links.
+
+| Option | Result |
+|---|---|
+| Spill until a quarter can be freed | `cohort` on 200 MB took 285 s, and `compute` on 250 MB 651 s |
+| Spill the inputs of ready tasks too | No faster, and up to 46% more bytes |
+| Spill those only on an idle worker | From 3% faster to 15% slower |
+| Start at half of the pool | `compute` on 700 MB took 124 s instead of 135 s, and wrote 28 GB to the store |
+| Leave the eviction to the task that needs the space | The first version. A job of 30 s on four disks of 80 MB took 92 s, against 120 s before and 33 s now: the policy gave no work to a worker without free bytes, so no task there ever asked for space |
+| Evict until a fifth or three fifths are free | Within 7% of a third |
+
+A job just below the limit is now slower than one just above it, as `compute` on 700 and 500 MB shows. That is the price of writing nothing while the disks suffice.
