@@ -182,7 +182,13 @@ void EmulatedWorker::finish_attempt(worker::SandboxId id, pb::Outcome outcome) {
 void EmulatedWorker::apply_effect(const worker::CollectOutputs& effect) {
   const pb::Assign& assign = *sandboxes_.at(effect.sandbox).assign;
   worker::OutputsStored event{.sandbox = effect.sandbox};
+  // With --present-count N, only the first N outputs are written. The others must be optional.
+  const uint64_t present_count = get_option_value(assign.spec(), "--present-count");
   for (int index = 0; index < assign.spec().output_names_size(); ++index) {
+    if (present_count > 0 && std::cmp_greater_equal(index, present_count)) {
+      event.outputs.push_back(kAbsentContent);
+      continue;
+    }
     const ObjectId id{assign.id().job(), assign.first_output_object() + index, assign.id().attempt()};
     const uint64_t size_bytes = get_output_size(assign.spec(), index, fleet_.options.default_output_bytes);
     event.outputs.push_back({size_bytes, {mix_bits(id.object + 1), mix_bits(~id.object)}});

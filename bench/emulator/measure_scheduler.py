@@ -106,6 +106,38 @@ def measure_submit(setup: Setup) -> Figures:
     return figures | summarize_process(setup.cluster)
 
 
+def measure_skips(setup: Setup) -> Figures:
+    """A million tasks of which 90% are skipped, against the 100,000 that run. Each takes 100 ms."""
+    setup.start_cluster(task_ms=100)
+    figures: dict[str, float] = {}
+    for name, key, chunk_count in (("exact", "outputs", 8), ("skipping", "optional_outputs", 98)):
+        path = setup.job_directory / f"{name}.toml"
+        path.write_text(
+            f"""
+            axes = {{ sample = {round(10_000 * setup.scale)}, chunk = {chunk_count} }}
+            tasks.split = {{ for = "sample", {key} = "{{chunk}}", command = ["task", "--present-count", "8"] }}
+            tasks.align = {{ for = ["sample", "chunk"], inputs = "split/{{chunk}}", outputs = "o", command = ["task"] }}
+            tasks.merge = {{ for = "sample", inputs = "align/o", outputs = "o", results = "o", command = ["task"] }}
+            """
+        )
+        before = setup.cluster.get_metrics()
+        job_id, figures[f"{name}_submit_s"], _ = setup.cluster.measure_command("submit", path)
+        status = setup.cluster.wait_for_job(int(job_id))
+        figures[f"{name}_s"] = figures[f"{name}_submit_s"] + status["elapsed_seconds"]
+        figures[f"{name}_loop_cpu_s"] = (
+            setup.cluster.get_metrics()["loop_cpu_seconds_total"] - before["loop_cpu_seconds_total"]
+        )
+        figures[f"{name}_attempt_count"] = status["attempt_count"]
+    skipped_count = status["task_counts"]["skipped"]
+    return {
+        **figures,
+        "skipped_count": skipped_count,
+        "ratio": figures["skipping_s"] / figures["exact_s"],
+        "loop_us_per_skip": 1e6 * (figures["skipping_loop_cpu_s"] - figures["exact_loop_cpu_s"]) / skipped_count,
+        **summarize_process(setup.cluster),
+    }
+
+
 def measure_idle(setup: Setup) -> Figures:
     """The share of the event loop's time that workers without a job take, over 10 s."""
     setup.start_cluster()
@@ -280,6 +312,7 @@ SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
     "campaigns": measure_campaigns,
     "control": measure_control,
     "queue": measure_queue,
+    "skips": measure_skips,
     **mass_events.SCENARIOS,
     **{shape: functools.update_wrapper(functools.partial(measure_shape, shape), measure_shape) for shape in SHAPES},
 }

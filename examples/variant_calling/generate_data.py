@@ -2,7 +2,8 @@
 """Simulates a reference and reads with planted variants for DIRECTORY/samples.csv, into DIRECTORY/data.
 
 Every file depends only on its own sample and lane, so a new row in the sheet changes no existing reads.
-data/planted.tsv lists each variant that a sample carries: region, position, reference, alternative, sample, genotype.
+data/planted.tsv lists each variant that an accepted sample carries: region, position, reference, alternative, sample
+and genotype.
 """
 
 import argparse
@@ -17,6 +18,8 @@ REGION_LENGTH = 20_000
 VARIANT_SPACING = 1_000
 READ_LENGTH = 100
 COVERAGE_PER_LANE = 30
+OTHER_COVERAGES = {"S1_L002": 15, "S3_L001": 2}  # By SAMPLE_LANE.
+REJECTED_SAMPLES = ("S3",)  # Its reads are too few for the gate of job.toml.
 ERROR_RATE = 0.002
 BASES = "ACGT"
 COMPLEMENTS = str.maketrans(BASES, "TGCA")
@@ -57,7 +60,8 @@ def simulate_reads(haplotypes: list[str], name: str) -> str:
     """Returns interleaved read pairs in FASTQ format."""
     generator = random.Random(name)
     records = []
-    for pair_index in range(len(REGIONS) * REGION_LENGTH * COVERAGE_PER_LANE // (2 * READ_LENGTH)):
+    coverage = OTHER_COVERAGES.get(name, COVERAGE_PER_LANE)
+    for pair_index in range(len(REGIONS) * REGION_LENGTH * coverage // (2 * READ_LENGTH)):
         length = generator.randrange(250, 350)
         start = generator.randrange(REGION_LENGTH - length)
         fragment = generator.choice(haplotypes)[start : start + length]
@@ -87,7 +91,7 @@ def main() -> None:
         (data_directory / f"{sample}_{lane}.fq.gz").write_bytes(gzip.compress(reads.encode(), compresslevel=1, mtime=0))
     with (data_directory / "planted.tsv").open("w") as planted:
         for variant in variants:
-            for sample in dict.fromkeys(sample for sample, _ in rows):
+            for sample in dict.fromkeys(sample for sample, _ in rows if sample not in REJECTED_SAMPLES):
                 if allele_count := variant.get_allele_count(sample):
                     site = (variant.region, variant.offset + 1, variant.reference_base, variant.alternative_base)
                     print(*site, sample, GENOTYPES[allele_count], sep="\t", file=planted)

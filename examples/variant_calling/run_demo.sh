@@ -22,6 +22,12 @@ echo "Simulating reads in $directory/data"
 python3 "$example_directory/generate_data.py" "$directory"
 "$handoff" run "$directory/job.toml" --results "$directory/results" --local 4 --resume
 
+echo
+for gate_directory in "$directory"/results/gate/*; do
+  [[ -e "$gate_directory/pass" ]] ||
+    echo "Rejected sample ${gate_directory##*/}, which has $(< "$gate_directory/pair_count") read pairs."
+done
+
 calls=$directory/results/concat/cohort.vcf.gz
 echo
 echo "First calls in $calls:"

@@ -292,6 +292,7 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"inputs", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->inputs))},
     {"optional_inputs", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->optional_inputs))},
     {"outputs", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->outputs))},
+    {"optional_outputs", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->optional_outputs))},
     {"results", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->results))},
     {"for", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->axes)), JobFormat::kToml},
     {"where", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->conditions)), JobFormat::kToml},

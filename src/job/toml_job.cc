@@ -118,6 +118,7 @@ class TomlCompiler {
       std::ranges::for_each(keys.inputs, add_input);
       std::ranges::for_each(keys.optional_inputs, add_input);
       std::ranges::for_each(keys.outputs, add_placeholders);
+      std::ranges::for_each(keys.optional_outputs, add_placeholders);
       std::ranges::for_each(keys.results, add_placeholders);
     }
     for (const auto& [name, node] : get_section("axes")) names.erase(normalize_axis_name(name));

@@ -10,6 +10,7 @@
 #include "base/archive.h"
 #include "base/file.h"
 #include "base/file_time.h"
+#include "runtime/absent_outputs.h"
 #include "runtime/wrapped_command.h"
 #include "worker/context.h"
 
@@ -225,7 +226,12 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
   const pb::TaskSpec& spec = sandbox.get_spec();
   std::vector<ObjectContent> contents(spec.output_names_size());
   for (const auto& [index, content] : sandbox.puts) contents[index] = content;
-  for (const PendingOutput& output : list_pending_outputs(sandbox)) {
+  const std::vector<PendingOutput> outputs = list_pending_outputs(sandbox);
+  for (const PendingOutput& output : outputs) {
+    if (!output.is_movable && is_output_absent(sandbox, output.index)) contents[output.index] = kAbsentContent;
+  }
+  for (const PendingOutput& output : outputs) {
+    if (contents[output.index].is_absent) continue;
     const absl::StatusOr<ObjectContent> content = store_output(sandbox, output, store, claim_disk);
     if (!content.ok()) return describe_output_error(content.status(), spec.output_names(output.index));
     contents[output.index] = *content;

@@ -1,14 +1,12 @@
 """Runs examples/variant_calling with the real bwa, samtools and bcftools."""
 
-import csv
 import gzip
 import os
 import subprocess
-import tomllib
 from pathlib import Path
 
 import pytest
-from example_runner import copy_example, generate_data, run_task_command
+from example_runner import copy_example, generate_data
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster
 from object_store import Bucket
 
@@ -22,33 +20,10 @@ def example(tmp_path: Path) -> Path:
 
 
 def run_serially(example: Path, work_directory: Path) -> Path:
-    """Runs the commands of job.toml one by one, without handoff, and returns the path of the calls."""
-    job = tomllib.loads((example / "job.toml").read_text())
-    regions = job["axes"]["region"]
-    with (example / "samples.csv").open(newline="") as sheet:
-        rows = [(row["sample"], row["lane"]) for row in csv.DictReader(sheet)]
-    samples = list(dict.fromkeys(sample for sample, _ in rows))
-
-    def run_task(array: str, inputs: dict[str, Path], **variables: str) -> Path:
-        sandbox = work_directory.joinpath(array, *variables.values())
-        outputs_table = "".join(f"out/{region}.bam\t{region}\n" for region in regions)
-        return run_task_command(job["tasks"][array]["command"], sandbox, inputs, variables, outputs_table)
-
-    index = run_task("index", {"files/ref.fa": example / "data/ref.fa"})
-    aligned = {}
-    for sample, lane in rows:
-        inputs = {"index/bwa": index / "bwa", "files/reads.fq.gz": example / f"data/{sample}_{lane}.fq.gz"}
-        aligned[sample, lane] = run_task("align", inputs, sample=sample, lane=lane)
-    calls = {}
-    for region in regions:
-        call_inputs = {f"index/{name}": index / name for name in ("ref.fa", "ref.fa.fai")}
-        for sample in samples:
-            lanes = [lane for row_sample, lane in rows if row_sample == sample]
-            inputs = {f"align/{lane}/{region}.bam": aligned[sample, lane] / f"{region}.bam" for lane in lanes}
-            merged = run_task("merge", inputs, sample=sample, region=region)
-            call_inputs[f"merge/{sample}/merged.bam"] = merged / "merged.bam"
-        calls[f"call/{region}/calls.vcf.gz"] = run_task("call", call_inputs, region=region) / "calls.vcf.gz"
-    return run_task("concat", calls) / "cohort.vcf.gz"
+    """Returns the path of the calls of a plain shell script."""
+    work_directory.mkdir()
+    subprocess.run([Path(__file__).with_name("call_variants.sh"), example], cwd=work_directory, check=True)
+    return work_directory / "cohort.vcf.gz"
 
 
 def check_calls(example: Path, results: Path, work_directory: Path) -> None:
@@ -69,11 +44,19 @@ def test_demo_calls_equal_serial_run_and_planted_variants(tmp_path: Path) -> Non
         timeout=TIMEOUT_SECONDS,
     )
     assert "planted genotypes" in output
+    assert "Rejected sample S3, which has 600 read pairs." in output
     check_calls(directory, directory / "results", tmp_path / "serial")
 
 
 def test_resume_aligns_only_an_added_sample(cluster: Cluster, example: Path, results: Path, tmp_path: Path) -> None:
     cluster.run("run", example / "job.toml", "--results", results)
+    finished_tasks = [task["name"] for task in cluster.get_json("tasks", 1, "--state", "finished")]
+    assert [name for name in finished_tasks if name.startswith("align/S1/")] == [
+        *(f"align/S1/L001/{chunk}" for chunk in range(3)),
+        *(f"align/S1/L002/{chunk}" for chunk in range(2)),
+    ]
+    assert [name for name in finished_tasks if "/S3" in name] == ["gate/S3"]
+    assert cluster.get_json("run", example / "job.toml", "--results", results, "--resume")["attempt_count"] == 0
     with (example / "samples.csv").open("a") as sheet:
         sheet.write("S4,L001\n")
     generate_data(example)
@@ -81,7 +64,7 @@ def test_resume_aligns_only_an_added_sample(cluster: Cluster, example: Path, res
     status = cluster.get_json("run", example / "job.toml", "--results", results, "--resume")
 
     executed_tasks = {name for name, task in cluster.get_tasks(status["id"]).items() if task["attempt_count"] > 0}
-    expected_tasks = {"index", "align/S4/L001", "concat"}
+    expected_tasks = {"index", "gate/S4", "split/S4/L001", "concat", *(f"align/S4/L001/{chunk}" for chunk in range(3))}
     expected_tasks |= {f"{prefix}/chr{number}" for prefix in ("merge/S4", "call") for number in (20, 21, 22)}
     assert executed_tasks == expected_tasks
     check_calls(example, results, tmp_path / "serial")

@@ -134,7 +134,7 @@ def test_example_runs_from_bucket_to_bucket_without_its_submitter(
         cluster.run("run", example / "job.toml", "--results", results, *options)
         names = [key.removeprefix("out/") for key in bucket.list_keys("out/") if not key.startswith("out/.handoff/")]
         local_paths = [path for path in results.glob("[!.]*/**/*") if path.is_file()]
-        assert len(names) == 10
+        assert len(names) == 17
         assert {name: bucket.get_object(f"out/{name}") for name in names} == {
             str(path.relative_to(results)): path.read_bytes() for path in local_paths
         }
@@ -147,7 +147,8 @@ def test_example_runs_from_bucket_to_bucket_without_its_submitter(
     bucket.put_object("data/007_L001.fq.gz", reads)
     status = cluster.get_json(*arguments, "--resume")
     executed_tasks = {name for name, task in cluster.get_tasks(status["id"]).items() if task["attempt_count"] > 0}
-    expected_tasks = {"files/ref.fa", "index", "files/007/L001/reads.fq.gz", "align/007/L001", "concat"}
+    expected_tasks = {"files/ref.fa", "index", "files/007/L001/reads.fq.gz", "gate/007", "split/007/L001", "concat"}
+    expected_tasks |= {f"align/007/L001/{chunk}" for chunk in range(3)}
     expected_tasks |= {f"{prefix}/chr{number}" for prefix in ("merge/007", "call") for number in (20, 21, 22)}
     assert executed_tasks == expected_tasks
     check_results("--resume")

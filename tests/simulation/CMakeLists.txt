@@ -27,4 +27,6 @@ add_seed_test(unreachable_worker_seeds ${variant_seed_count} --unreachable-worke
 add_seed_test(import_seeds ${variant_seed_count} --imports --hold)
 add_seed_test(store_seeds ${variant_seed_count} --store)
 add_seed_test(export_seeds ${variant_seed_count} --exports --hold)
+add_seed_test(skip_seeds ${variant_seed_count} --optional-outputs)
+add_seed_test(skip_export_seeds ${variant_seed_count} --optional-outputs --exports --hold)
 add_test(NAME planted_bugs_apply COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --dry-run)

@@ -130,7 +130,7 @@ std::vector<bool> PromiseChecker::find_remaining_tasks(const JobHistory& job, st
       const bool is_read = std::ranges::any_of(job.graph.get_consumers(output),
                                                [&](TaskIndex consumer) { return is_remaining[consumer]; });
       if (!is_read && !is_stored[output]) continue;
-      if (is_upload || (row.committed_attempt != 0 && find_healthy_holder(job, output))) {
+      if (is_upload || (row.committed_attempt != 0 && (job.is_absent(output) || find_healthy_holder(job, output)))) {
         is_stored[output] = true;
       } else {
         is_remaining[task] = true;

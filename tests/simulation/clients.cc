@@ -234,6 +234,13 @@ void JobClient::request_results() {
 
 void JobClient::download_result(const pb::ObjectLocation& location, int address_index) {
   const ObjectId id = from_proto(location.id());
+  const ObjectContent content = from_proto(location.content());
+  const auto confirm_delivery = [=, this] {
+    world_.observer->observe_result(id, content);
+    if (!hold_time_) results_[location.path()] = content;
+    to_proto(id, state_->next_collect_request.add_delivered());
+  };
+  if (content.is_absent) return confirm_delivery();
   if (address_index == location.addresses_size()) {
     pb::FailedDownload& failure = *state_->next_collect_request.add_failed();
     *failure.mutable_id() = location.id();
@@ -247,16 +254,13 @@ void JobClient::download_result(const pb::ObjectLocation& location, int address_
     failure.set_duration_us(world_.get_time() - latest_start_time);
     return state_->process->schedule_action(kSecond, [this, id] { state_->skipped_objects.erase(id.object); });
   }
-  const ObjectContent content = from_proto(location.content());
   const WorkerMachine& source = world_.get_worker(location.addresses(address_index));
   const auto is_corrupt = std::make_shared<bool>(false);
   const auto on_end = [=, this](std::optional<pb::FetchFailed::Cause> failure) {
     SIMULATION_TRACE(world_, "client", "download of {}: has_failed={} is_corrupt={}", id, !!failure, *is_corrupt);
     if (!failure && *is_corrupt) to_proto(id, state_->next_collect_request.add_corrupt());
     if (failure || *is_corrupt) return download_result(location, address_index + 1);
-    world_.observer->observe_result(id, content);
-    if (!hold_time_) results_[location.path()] = content;
-    to_proto(id, state_->next_collect_request.add_delivered());
+    confirm_delivery();
   };
   Transfer::start_transfer(
       world_, {.source = source.node,

@@ -27,7 +27,7 @@ constexpr rlim_t kMaxCpuSecondsPerSeed = 300;
 // In memory that the processes share.
 struct Totals {
   std::atomic<uint64_t> history_hash, step_count, fault_count, finished_count, failed_count, disk_failure_count,
-      cancelled_count, attempt_count, rerun_count, adopted_task_count;
+      cancelled_count, attempt_count, rerun_count, adopted_task_count, skipped_task_count;
 };
 
 void print_scenario(const Scenario& scenario) {
@@ -52,8 +52,9 @@ void print_scenario(const Scenario& scenario) {
 }
 
 int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
-  Scenario scenario = generate_random_scenario(
-      seed, options.has_minimal_disks ? std::optional(Focus::kRedundancy) : std::nullopt, options.has_imports);
+  Scenario scenario =
+      generate_random_scenario(seed, options.has_minimal_disks ? std::optional(Focus::kRedundancy) : std::nullopt,
+                               {options.has_imports, options.has_optional_outputs});
   scenario.is_traced = options.is_traced;
   scenario.policy = options.policy;
   if (options.has_unreachable_worker) {
@@ -77,6 +78,7 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
     totals.cancelled_count += status.state() == "cancelled";
     totals.attempt_count += status.attempt_count();
     totals.rerun_count += status.rerun_count();
+    totals.skipped_task_count += status.task_counts().skipped();
     totals.adopted_task_count += status.adopted_task_count();
   }
   if (result.violation.empty()) return 0;
@@ -129,11 +131,11 @@ int run_fault_mode(const FaultModeOptions& options) {
   fmt::print(
       "seed_count={} failure_count={} step_count={} fault_count={} finished_jobs={} failed_jobs={} disk_failures={} "
       "cancelled_jobs={} "
-      "attempt_count={} rerun_count={} adopted_task_count={} history_hash={:016x}\n",
+      "attempt_count={} rerun_count={} adopted_task_count={} skipped_task_count={} history_hash={:016x}\n",
       started_count, failure_count, totals.step_count.load(), totals.fault_count.load(), totals.finished_count.load(),
       totals.failed_count.load(), totals.disk_failure_count.load(), totals.cancelled_count.load(),
       totals.attempt_count.load(), totals.rerun_count.load(), totals.adopted_task_count.load(),
-      totals.history_hash.load());
+      totals.skipped_task_count.load(), totals.history_hash.load());
   if (failure_count > 0 && !options.is_traced) fmt::print("Replay: handoff_simulator faults --seed SEED --trace\n");
   return failure_count > 0 ? 1 : 0;
 }

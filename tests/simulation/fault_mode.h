@@ -17,6 +17,7 @@ struct FaultModeOptions {
   bool has_minimal_disks = false;       // Every seed has Focus::kRedundancy.
   bool has_unreachable_worker = false;  // A further worker has a data port that no client ever reaches.
   bool has_imports = false;             // The files of the jobs are URLs, which suffer outages.
+  bool has_optional_outputs = false;    // See JobFeatures.
   bool has_store = false;               // See store_scenario.h, as for the next.
   bool exports_results = false;
   bool is_traced = false;

@@ -52,7 +52,8 @@ void check_adopted_tasks(const JobHistory& job, const std::vector<bool>& is_reus
   // By task, whether it is not adopted and has rerun=never, or descends from such a task.
   std::vector<bool> may_lack_copies(job.graph.get_task_count());
   const auto is_adopted = [&](TaskIndex task) {
-    return job.graph.get_settings(task).is_upload || job.journaled.tasks[task].has_committed();
+    return job.graph.get_settings(task).is_upload ||
+           (job.journaled.tasks[task].has_committed() && !job.skipped_tasks.contains(task));
   };
   int64_t admitted_bytes = 0, max_refused_bytes = 0;
   for (const TaskIndex task : job.graph.get_topological_order()) {
@@ -119,10 +120,12 @@ void PromiseChecker::check_held_task(JobHistory& job, TaskIndex task, const Task
     is_expected &=
         row.state == TaskState::kFailed && row.is_stale && std::ranges::any_of(job.graph.get_inputs(task), is_outdated);
   }
-  SIMULATION_EXPECT(is_expected && row.attempt_count == std::max(previous.attempt_count, row.committed_attempt) &&
-                        row.failure_count == previous.failure_count,
-                    "the held job={} changes task={} from state {} to {}", job.journaled.id, task,
-                    static_cast<int>(previous.state), static_cast<int>(row.state));
+  SIMULATION_EXPECT(
+      is_expected &&
+          row.attempt_count == std::max(previous.attempt_count, row.is_skipped() ? 0 : row.committed_attempt) &&
+          row.failure_count == previous.failure_count,
+      "the held job={} changes task={} from state {} to {}", job.journaled.id, task, static_cast<int>(previous.state),
+      static_cast<int>(row.state));
   if (previous.state == TaskState::kAssigned) job.dropped_tasks.insert(task);
   if (job.graph.get_settings(task).is_upload || (previous.state == TaskState::kSaving && row.has_committed()))
     get_attempt({job.journaled.id, task, std::max(row.committed_attempt, 1U)}).is_committed = true;
@@ -160,6 +163,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
   SIMULATION_EXPECT(held_job.hold_time && held_job.is_live() && job.scenario.predecessor_index &&
                         &held_job.scenario == &world_.scenario.jobs[*job.scenario.predecessor_index],
                     "job={} takes over job={}, which is not its held predecessor", record.job(), record.held_job());
+  job.is_adopting = true;
   job.collected_results = map_contents(job, held_job, held_job.collected_results);
   const std::vector<int64_t> output_bytes = count_held_output_bytes(job);
   const int64_t adoptable_bytes = count_adoptable_bytes(job);
@@ -169,7 +173,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
     has_copies[task] =
         std::ranges::all_of(held_job.graph.get_outputs(find_task_in(held_job, job, task)), [&](ObjectIndex output) {
           return (held_job.graph.get_consumers(output).empty() && !held_job.graph.is_result(output)) ||
-                 held_job.is_in_store(output) || find_healthy_holder(held_job, output);
+                 held_job.is_in_store(output) || held_job.is_absent(output) || find_healthy_holder(held_job, output);
         });
   }
   for (int index = 0; index < record.objects_size(); ++index) {
@@ -195,11 +199,13 @@ void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
   for (const auto& [number, attempt] : held_job.attempts[source]) {
     if (!attempt.is_committed) continue;
     const bool is_last = number == held_job.journaled.tasks[source].committed_attempt;
-    job.attempts[task][is_last ? 1 : kEarlierAttemptOffset + number] = {
-        .inputs = map_contents(job, held_job, attempt.inputs),
-        .outputs = map_contents(job, held_job, *attempt.outputs),
-        .has_processes = false,
-        .is_committed = true};
+    job.attempts[task][!is_last                 ? kEarlierAttemptOffset + number
+                       : number == kSkipAttempt ? kSkipAttempt
+                                                : 1] = {.inputs = map_contents(job, held_job, attempt.inputs),
+                                                        .outputs = map_contents(job, held_job, *attempt.outputs),
+                                                        .has_processes = false,
+                                                        .is_committed = true,
+                                                        .has_superseded_presence = attempt.has_superseded_presence};
   }
   const AttemptId id = {job.journaled.id, task, job.journaled.tasks[task].committed_attempt};
   const AttemptHistory& attempt = check_committed_bytes(job, id);
@@ -219,10 +225,10 @@ void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
     SIMULATION_EXPECT(is_valid, "promise 1: {} is adopted with superseded bytes of object={}", id, input);
   }
   for (const auto& [object, content] : map_contents(held_job, job, *attempt.outputs)) {
-    SIMULATION_EXPECT(synced_contents_.contains({held_job.journaled.id, object, content.checksum}) ||
-                          held_job.unneeded_unsynced_objects.contains(object),
-                      "promise 1: {} adopts object={} of job={}, which was never synced", id, object,
-                      held_job.journaled.id);
+    SIMULATION_EXPECT(
+        content.is_absent || synced_contents_.contains({held_job.journaled.id, object, content.checksum}) ||
+            held_job.unneeded_unsynced_objects.contains(object),
+        "promise 1: {} adopts object={} of job={}, which was never synced", id, object, held_job.journaled.id);
   }
 }
 

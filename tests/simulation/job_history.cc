@@ -35,6 +35,7 @@ std::vector<ObjectIndex> JobHistory::list_outputs(TaskIndex task) const {
 }
 
 bool JobHistory::is_needed(ObjectIndex object) const {
+  if (is_absent(object)) return false;
   if (graph.is_result(object) && journaled.objects[object].delivery == Delivery::kPending) return true;
   return std::ranges::any_of(graph.get_consumers(object), [&](TaskIndex consumer) {
     const TaskState state = journaled.tasks[consumer].state;
@@ -63,22 +64,29 @@ bool JobHistory::may_omit_input(TaskIndex task, ObjectIndex input) const {
 }
 
 bool JobHistory::has_superseded_input(const AttemptHistory& attempt) const {
-  return std::ranges::any_of(attempt.inputs,
-                             [&](const auto& input) { return get_content(input.first) != input.second; });
+  return attempt.has_superseded_presence || std::ranges::any_of(attempt.inputs, [&](const auto& input) {
+           return get_content(input.first) != input.second;
+         });
 }
 
 bool JobHistory::is_consistent(ObjectIndex object, const ObjectContent& content) {
   const TaskIndex producer = graph.get_producer(object);
   if (get_rerun_mode(producer) != RerunMode::kEquivalent && content != get_content(object)) return false;
   return std::ranges::any_of(attempts[producer] | std::views::values, [&](const AttemptHistory& attempt) {
-    return attempt.is_committed && attempt.outputs->at(object) == content && is_consistent(attempt);
+    const auto has_final_presence = [&](const auto& output) {
+      return output.second.is_absent == is_absent(output.first);
+    };
+    return attempt.is_committed && attempt.outputs->at(object) == content &&
+           (content.is_absent || std::ranges::all_of(*attempt.outputs, has_final_presence)) && is_consistent(attempt);
   });
 }
 
 bool JobHistory::is_consistent(const AttemptHistory& attempt) {
   if (!consistency_cache_.contains(&attempt)) {
-    consistency_cache_[&attempt] = std::ranges::all_of(
-        attempt.inputs, [&](const auto& input) { return is_consistent(input.first, input.second); });
+    consistency_cache_[&attempt] =
+        !attempt.has_superseded_presence && std::ranges::all_of(attempt.inputs, [&](const auto& input) {
+          return is_consistent(input.first, input.second);
+        });
   }
   return consistency_cache_.at(&attempt);
 }

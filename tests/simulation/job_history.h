@@ -13,18 +13,19 @@ namespace handoff::simulation {
 
 using ContentMap = std::map<ObjectIndex, ObjectContent>;
 
-// An attempt whose command was started.
+// An attempt whose command was started, or a skip.
 struct AttemptHistory {
   uint32_t worker = 0;
   uint64_t worker_id = 0;
-  ContentMap inputs;
+  ContentMap inputs;                  // Including the absent ones.
   std::optional<ContentMap> outputs;  // Set once they are stored after a success.
   ContentMap journaled_puts;
   bool has_processes = true;
   bool has_failed = false;  // By its own exit code.
   TimeUs exit_time = 0;
   bool is_committed = false;
-  bool has_worker_fault = false;  // Its worker process has ended, or could not store its outputs.
+  bool has_worker_fault = false;         // Its worker process has ended, or could not store its outputs.
+  bool has_superseded_presence = false;  // A producer has since changed which of its outputs are present.
 };
 
 struct JobHistory {
@@ -45,11 +46,15 @@ struct JobHistory {
     return settings.is_upload && !settings.is_kept;
   }
   ObjectContent get_content(ObjectIndex object) const { return journaled.objects[object].get_content(); }
+  bool is_absent(ObjectIndex object) const {
+    return journaled.objects[object].attempt != 0 && journaled.objects[object].is_absent;
+  }
   // Null if the attempt has not started.
   AttemptHistory* find_attempt(TaskIndex task, uint32_t attempt);
   std::vector<ObjectIndex> list_outputs(TaskIndex task) const;
 
-  // Whether a consumer that has neither committed nor failed, or the collector, still has to read `object`.
+  // Whether a consumer that has neither committed nor failed, or the collector, still has to read `object`, which is
+  // not absent.
   bool is_needed(ObjectIndex object) const;
   void record_release_if_unneeded(ObjectIndex object, TimeUs time) {
     if (!is_needed(object)) release_times[object] = time;
@@ -103,6 +108,8 @@ struct JobHistory {
   std::set<ObjectIndex> unneeded_unsynced_objects;  // Nothing needed them when their task was saved.
   std::optional<TimeUs> hold_time;
   std::set<TaskIndex> dropped_tasks;     // They were assigned when the job became held.
+  bool is_adopting = false;              // The records of its takeover are being applied.
+  std::set<TaskIndex> skipped_tasks;     // By this job, at any time.
   const JobHistory* held_job = nullptr;  // The one that it has taken over.
   std::optional<TimeUs> end_time;
 

@@ -101,6 +101,8 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     check_space_shortage(job);
   } else if (record.has_event() && record.event().event().kind() == "held") {
     apply_hold(get_job(record.event().job()));
+  } else if (record.event().event().kind() == "takeover") {
+    get_job(record.event().job()).is_adopting = false;
   } else if (record.has_takeover()) {
     apply_takeover_record(record.takeover());
   } else if (record.has_error()) {
@@ -160,6 +162,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   const TaskIndex task = record.task();
   const TaskRow previous = job.journaled.tasks[task];
   check_speculation(job, record);
+  check_presence_change(job, record);
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_reuse_if_unneeded(input, turn_time_);
   SIMULATION_EXPECT(record.loss_count() <= previous.loss_count || job.find_attempt(task, previous.attempt_count),
                     "a lost worker counts against job={} task={}, which had not started", record.job(), task);
@@ -171,8 +174,10 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
                         (row.state == TaskState::kDone && !row.is_stale),
                     "promise 3: the commit of job={} task={} with rerun=never is undone", record.job(), task);
   if (job.hold_time) return check_held_task(job, task, previous);
-  if (row.committed_attempt != 0 && previous.attempt_count == 0 && !job.graph.get_settings(task).is_upload) {
+  if (job.is_adopting && !job.graph.get_settings(task).is_upload) {
     apply_adoption(job, task);
+  } else if (row.is_skipped() && !row.is_stale && (!previous.is_skipped() || previous.is_stale)) {
+    apply_skip(job, task, previous);
   } else if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
     check_commit(job, task, previous);
     job.reopened_objects.clear();
@@ -223,7 +228,7 @@ void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow
   SIMULATION_EXPECT(!job.has_superseded_input(attempt), "promise 1: {} is committed with a superseded input", id);
   for (const auto& [object, content] : *attempt.outputs) {
     job.record_release_if_unneeded(object, turn_time_);
-    if (previous.state != TaskState::kAssigned) continue;
+    if (previous.state != TaskState::kAssigned || content.is_absent) continue;
     replicas_.list_replica(attempt.worker_id, {id.job, object, id.attempt}, content);
     if (job.journaled.tasks[task].state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever) {
       replicas_.mark_unsynced(attempt.worker_id, {id.job, object, id.attempt});
@@ -285,9 +290,8 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
   SIMULATION_EXPECT(job.get_rerun_mode(task) != RerunMode::kNever, "{} reruns with rerun=never", id);
   if (row.is_stale) {
     // The producer's record follows in the same batch.
-    return batch_end_checks_.push_back([this, &job, id] {
-      SIMULATION_EXPECT(job.has_superseded_input(get_attempt(id)), "promise 5: {} is rolled back with unchanged inputs",
-                        id);
+    return batch_end_checks_.push_back([&job, id, &attempt = get_attempt(id)] {
+      SIMULATION_EXPECT(job.has_superseded_input(attempt), "promise 5: {} is rolled back with unchanged inputs", id);
     });
   }
   // A rerun that has started in an ancestor outlasts the exclusion of an unreachable holder.
@@ -361,7 +365,7 @@ size_t PromiseChecker::count_faults(std::initializer_list<FaultKind> kinds) cons
 bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const {
   const TaskIndex producer = job.graph.get_producer(object);
   const TaskRow& row = job.journaled.tasks[producer];
-  if (job.has_stored_copy(object) && !row.is_stale) return false;
+  if ((job.has_stored_copy(object) || job.is_absent(object)) && !row.is_stale) return false;
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
   if (job.graph.get_settings(producer).is_kept) return false;
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;

@@ -23,6 +23,8 @@ void add_fault_options(CLI::App& command, FaultModeOptions& options) {
   command.add_option("--max-failures", options.max_failure_count, "Stop after this many failing seeds");
   add_policy_option(command, options.policy);
   command.add_flag("--imports", options.has_imports, "The files of the jobs are URLs, which suffer outages");
+  command.add_flag("--optional-outputs", options.has_optional_outputs,
+                   "Tasks leave outputs absent, which skips others");
   command.add_flag("--minimal-disks", options.has_minimal_disks,
                    "Two workers with minimal disks, many tasks with rerun=never, and faults on one worker");
   command.add_flag("--unreachable-worker", options.has_unreachable_worker,

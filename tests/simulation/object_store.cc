@@ -54,6 +54,8 @@ std::map<std::string, ObjectContent> ObjectStore::list_current_results(const std
   for (const auto& [task, request] : receipts) {
     for (const pb::ExportResults::Result& result : request.results()) {
       const auto entry = objects.find(results_url + "/" + result.path());
+      if (task.first == results_url && entry == objects.end() && result.content().is_absent())
+        results[result.path()] = kAbsentContent;
       if (task.first == results_url && entry != objects.end() && !entry->second.is_corrupt &&
           entry->second.content == from_proto(result.content()))
         results[result.path()] = entry->second.content;

@@ -120,7 +120,15 @@ void OrderRunner::export_results(const worker::ExportResults& effect, int index)
   }
   const std::string url = request.results_url() + "/" + request.results(index).path();
   const ObjectContent content = from_proto(request.results(index).content());
-  upload_replica(effect.order, effect.replicas[index], url, [=, this] {
+  if (content.is_absent) {
+    return send_request(effect.order, url, [=, this] {
+      if (!check_fence(effect)) return;
+      store_.delete_object(host_.machine.index, url);
+      export_results(effect, index + 1);
+    });
+  }
+  // The absent results are the last ones.
+  upload_replica(effect.order, effect.replicas.at(index), url, [=, this] {
     if (!check_fence(effect)) return;
     store_.exported_bytes += content.size_bytes;
     store_.write_object(host_.machine.index, url, content);

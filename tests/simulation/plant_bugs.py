@@ -39,7 +39,14 @@ def find_failure(copy: Path, seed_count: int, process_count: int) -> str | None:
     if build.returncode != 0:
         sys.exit(build.stdout)
     options = [f"--count={seed_count}", f"--processes={process_count}", "--max-failures=1"]
-    for mode in ("--policy=hostile", "--policy=default", "--hold", "--minimal-disks", "--exports"):
+    for mode in (
+        "--policy=hostile",
+        "--policy=default",
+        "--hold",
+        "--minimal-disks",
+        "--exports",
+        "--optional-outputs",
+    ):
         command = [f"{copy}/build/handoff_simulator", "faults", mode, *options]
         output = subprocess.run(command, capture_output=True, text=True).stdout
         if failures := re.findall(r"^seed (\d+) failed: (.*?)(?: \(at .*)?$", output, re.MULTILINE):

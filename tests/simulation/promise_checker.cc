@@ -52,6 +52,7 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
   SIMULATION_EXPECT(is_new, "promise 5: w{} starts {} for the second time", worker, id);
   AttemptHistory& attempt = entry->second;
   for (size_t index = 0; index < inputs.size(); ++index) attempt.inputs[assign.input_objects(index)] = inputs[index];
+  add_absent_inputs(job, id.task, attempt);
   check_inputs(id);
   check_memory(id, assign.spec());
   running_attempts_[worker].insert(id);

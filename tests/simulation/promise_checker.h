@@ -104,6 +104,14 @@ class PromiseChecker : public Observer {
   // Returns the largest size for which healthy workers can hold the two copies of an output of `job` with rerun=never.
   uint64_t find_protecting_disk(const JobHistory& job) const;
 
+  // skip_checks.cc.
+  // Adds the inputs that a starting attempt does not get, and that no failure explains, as absent ones.
+  void add_absent_inputs(const JobHistory& job, TaskIndex task, AttemptHistory& attempt) const;
+  // Call after the record with which `task` is skipped.
+  void apply_skip(JobHistory& job, TaskIndex task, const TaskRow& previous);
+  // Call before `record` is applied.
+  void check_presence_change(JobHistory& job, const pb::TaskRecord& record);
+
   // store_checks.cc.
   void check_store_order(const pb::StoreCopy& order);
   void apply_stored_copy_record(const pb::StoredCopyRecord& record);

@@ -47,7 +47,9 @@ bool PromiseChecker::has_two_healthy_zones() const {
 void PromiseChecker::check_protection(JobHistory& job, TaskIndex task) {
   const bool has_large_disks = world_.scenario.workers[0].disk_limit_bytes == WorkerSettings().disk_limit_bytes;
   for (const ObjectIndex output : job.list_outputs(task)) {
-    if (!job.is_live() || job.hold_time || !is_certainly_retained(job, output) || job.is_in_store(output)) continue;
+    if (!job.is_live() || job.hold_time || !is_certainly_retained(job, output) || job.is_in_store(output) ||
+        job.is_absent(output))
+      continue;
     const std::vector<uint32_t> holders =
         replicas_.list_durable_holders(job.journaled.id, output, job.get_content(output));
     // An input file waits only for a copy that can be made at once.
@@ -120,10 +122,13 @@ void PromiseChecker::record_protected_objects(JobHistory& job) const {
 bool PromiseChecker::contradicts_never_task(const JobHistory& job, TaskIndex task,
                                             const AttemptHistory& attempt) const {
   const TaskRow& row = job.journaled.tasks[task];
-  if (!attempt.outputs || !row.has_committed() || (job.get_rerun_mode(task) == RerunMode::kEquivalent && !row.is_stale))
-    return false;
+  if (!attempt.outputs || !row.has_committed()) return false;
+  const bool has_new_presence = std::ranges::any_of(
+      *attempt.outputs, [&](const auto& output) { return output.second.is_absent != job.is_absent(output.first); });
+  if (job.get_rerun_mode(task) == RerunMode::kEquivalent && !row.is_stale && !has_new_presence) return false;
   std::vector<bool> is_changed(job.graph.get_object_count());
-  for (const auto& [object, content] : *attempt.outputs) is_changed[object] = content != job.get_content(object);
+  for (const auto& [object, content] : *attempt.outputs)
+    is_changed[object] = content != job.get_content(object) || (has_new_presence && !content.is_absent);
   for (const TaskIndex other : job.graph.get_topological_order()) {
     if (!job.journaled.tasks[other].has_committed() ||
         std::ranges::none_of(job.graph.get_inputs(other), [&](ObjectIndex input) -> bool { return is_changed[input]; }))

@@ -21,8 +21,12 @@ struct NamedObject {
 
 class JobGenerator {
  public:
-  JobGenerator(Random& random, uint32_t max_cpus, Focus focus, bool has_imports)
-      : random_(random), max_cpus_(max_cpus), focus_(focus), has_imports_(has_imports) {}
+  JobGenerator(Random& random, uint32_t max_cpus, Focus focus, JobFeatures features)
+      : random_(random),
+        max_cpus_(max_cpus),
+        focus_(focus),
+        has_imports_(features.has_imports),
+        has_optional_outputs_(features.has_optional_outputs) {}
 
   RandomJob generate_job() {
     std::vector<NamedObject> shared_objects = add_header();
@@ -116,7 +120,13 @@ class JobGenerator {
   void add_task(const std::vector<NamedObject>& inputs, std::vector<NamedObject>& objects, bool is_last) {
     const std::string name = fmt::format("t{}", lines_.size());
     std::map<std::string, uint64_t> input_sizes;
-    for (const NamedObject& input : inputs) input_sizes[input.quoted_name] = input.size_bytes;
+    for (const NamedObject& input : inputs) {
+      // An entry with several outputs skips its task only if all are absent.
+      const bool is_gather = has_optional_outputs_ && random_.draw_bool(0.4);
+      const auto gather = gathers_.find(input.quoted_name);
+      const NamedObject& entry = is_gather && gather != gathers_.end() ? gather->second : input;
+      input_sizes[entry.quoted_name] = entry.size_bytes;
+    }
     std::vector<std::string> input_names, optional_names, output_names, result_names, size_arguments;
     uint64_t input_bytes = 0, output_bytes = 0;
     for (const auto& [quoted_name, size_bytes] : input_sizes) {
@@ -131,6 +141,8 @@ class JobGenerator {
       size_arguments.push_back(fmt::format(",\"o{}:{}\"", output, objects.back().size_bytes));
       if (random_.draw_bool(is_last ? 0.9 : result_probability_)) result_names.push_back(output_names.back());
     }
+    for (const NamedObject& output : std::span(objects).last(output_count))
+      gathers_[output.quoted_name] = {fmt::format("\"{}/*\"", name), output_bytes};
     job_.largest_task_bytes = std::max(job_.largest_task_bytes, input_bytes + output_bytes);
 
     const auto draw_count = [&](double probability, int max_count) {
@@ -143,6 +155,13 @@ class JobGenerator {
     job_.total_sleep_us += sleep_ms * kMillisecond * (1 + fail_attempts);
     std::string keys;
     const bool has_one_retry = random_.draw_bool(0.1);
+    if (has_optional_outputs_ && output_count > 0 && random_.draw_bool(0.4)) {
+      const auto first_optional = output_names.begin() + random_.draw_choice({0, 0, output_count / 2});
+      keys += fmt::format(R"(,"optional_outputs":[{}])", fmt::join(first_optional, output_names.end(), ","));
+      output_names.erase(first_optional, output_names.end());
+      size_arguments.insert(size_arguments.begin(),
+                            fmt::format(R"(,"--absent-percent","{}")", random_.draw_choice({10, 30, 50})));
+    }
     if (has_one_retry) keys += R"(,"retries":1)";
     if (!optional_names.empty()) keys += fmt::format(R"(,"optional_inputs":[{}])", fmt::join(optional_names, ","));
     if (retry_random_.draw_bool(delay_probability_))
@@ -172,6 +191,7 @@ class JobGenerator {
   const uint32_t max_cpus_;
   const Focus focus_;
   const bool has_imports_;
+  const bool has_optional_outputs_;
   const int64_t max_bytes_ = random_.draw_choice({10'000, 2'000'000, 20'000'000});
   const int64_t max_sleep_ms_ = random_.draw_choice({20, 500, 3000, 10000});
   const double shared_input_probability_ = random_.draw_choice({0.2, 1.0});
@@ -194,13 +214,14 @@ class JobGenerator {
   CompileOptions options_;
   std::vector<std::string> lines_;
   std::vector<std::string> file_entries_;
+  std::map<std::string, NamedObject> gathers_;  // By output, the entry for all outputs of its task.
   RandomJob job_;
 };
 
 }  // namespace
 
-RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus, bool has_imports) {
-  return JobGenerator(random, max_cpus, focus, has_imports).generate_job();
+RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus, JobFeatures features) {
+  return JobGenerator(random, max_cpus, focus, features).generate_job();
 }
 
 }  // namespace handoff::simulation

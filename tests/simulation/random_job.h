@@ -25,8 +25,12 @@ enum class Focus : uint8_t {
   kRedundancy,  // Two workers with such disks, many tasks with rerun=never, and faults on only one of the workers.
 };
 
+struct JobFeatures {
+  bool has_imports = false;           // The files are URLs, and components have some of their own.
+  bool has_optional_outputs = false;  // Whether one is present follows from its bytes, and so may differ in a rerun.
+};
+
 // The graph has a few shared tasks and files, components that may read them, and sometimes a final barrier.
-// With `has_imports`, the files are URLs, and components have some of their own.
-RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus, bool has_imports = false);
+RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus, JobFeatures features = {});
 
 }  // namespace handoff::simulation

@@ -76,7 +76,7 @@ void draw_failure_domains(Scenario& scenario) {
 }
 
 // Adds the jobs and sizes the disks for them. Returns the time that the slowest worker would take alone.
-TimeUs draw_jobs(Random& random, Focus focus, bool has_imports, Scenario& scenario) {
+TimeUs draw_jobs(Random& random, Focus focus, JobFeatures features, Scenario& scenario) {
   const uint32_t max_cpus = std::ranges::max(scenario.workers, {}, &WorkerSettings::cpus).cpus;
   const double link_bytes_per_second =
       std::ranges::min(scenario.workers, {}, &WorkerSettings::link_bytes_per_second).link_bytes_per_second;
@@ -85,7 +85,7 @@ TimeUs draw_jobs(Random& random, Focus focus, bool has_imports, Scenario& scenar
   uint64_t largest_task_bytes = 1;
   uint64_t promised_bytes = 1, upload_bytes = 0;
   for (int count = random.draw_choice({1, 1, 1, 2, 3}); count > 0; --count) {
-    RandomJob job = generate_random_job(random, max_cpus, focus, has_imports);
+    RandomJob job = generate_random_job(random, max_cpus, focus, features);
     const TimeUs job_time_us = job.total_sleep_us + job.total_bytes / link_bytes_per_second * kSecond +
                                job.scenario.graph->get_task_count() * 30 * kMillisecond;
     job.scenario.submit_time = random.draw_integer(0, serial_time_us / 2 + 300 * kMillisecond);
@@ -151,7 +151,7 @@ void draw_faults(Random& random, Focus focus, bool has_imports, TimeUs horizon_u
 
 }  // namespace
 
-Scenario generate_random_scenario(uint64_t seed, std::optional<Focus> fixed_focus, bool has_imports) {
+Scenario generate_random_scenario(uint64_t seed, std::optional<Focus> fixed_focus, JobFeatures features) {
   const Focus focus = fixed_focus.value_or(select_focus(seed));
   Random random(~seed);
   Scenario scenario{.seed = seed};
@@ -160,9 +160,9 @@ Scenario generate_random_scenario(uint64_t seed, std::optional<Focus> fixed_focu
   if (focus == Focus::kAdmission && random.draw_bool(0.5)) scenario.workers.resize(1);
   if (focus == Focus::kRedundancy) scenario.workers = {scenario.workers.front(), scenario.workers.back()};
   draw_failure_domains(scenario);
-  const TimeUs serial_time_us = draw_jobs(random, focus, has_imports, scenario);
+  const TimeUs serial_time_us = draw_jobs(random, focus, features, scenario);
   const TimeUs horizon_us = 300 * kMillisecond + serial_time_us / std::sqrt(scenario.workers.size());
-  if (seed % 8 != 0) draw_faults(random, focus, has_imports, horizon_us, scenario);
+  if (seed % 8 != 0) draw_faults(random, focus, features.has_imports, horizon_us, scenario);
   TimeUs last_fault_end_time = 0;
   for (const Fault& fault : scenario.faults) {
     last_fault_end_time = std::max(last_fault_end_time, get_fault_end_time(scenario, fault));

@@ -108,7 +108,9 @@ void PromiseChecker::check_exported_results(const JobHistory& job) const {
   for (const auto& [object, content] : job.collected_results) {
     const std::string url = get_result_url(job, object);
     SIMULATION_EXPECT(
-        written_contents_.at(url) == content && (store.objects.contains(url) || store.damaged_urls.contains(url)),
+        content.is_absent
+            ? !store.objects.contains(url)
+            : written_contents_.at(url) == content && (store.objects.contains(url) || store.damaged_urls.contains(url)),
         "promise 1: job={} has finished, and {} does not have the bytes of its receipt", job.journaled.id, url);
   }
 }

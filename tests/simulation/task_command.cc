@@ -29,6 +29,7 @@ TaskCommand parse_task_command(const pb::TaskSpec& spec) {
     if (option == "--fail-attempts") command.fail_attempts = parse_number(value);
     if (option == "--random-outputs") command.random_outputs = parse_number(value);
     if (option == "--put-count") command.put_count = parse_number(value);
+    if (option == "--absent-percent") command.absent_percent = parse_number(value);
     if (option == "--memory-gib") command.memory_bytes = parse_number(value) << 30;
   }
   const auto& names = spec.output_names();

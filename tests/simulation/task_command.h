@@ -11,13 +11,14 @@
 
 namespace handoff::simulation {
 
-// The arguments of bench/synthetic_task, and three options that only the simulator knows.
+// The arguments of bench/synthetic_task, and the options that only the simulator knows.
 struct TaskCommand {
-  TimeUs sleep_us = 0;                 // --sleep-ms
-  uint32_t fail_attempts = 0;          // --fail-attempts: attempts up to this number write other bytes and fail.
-  uint32_t random_outputs = 0;         // --random-outputs: this many leading outputs differ between attempts.
-  uint32_t put_count = 0;              // --put-count: this many leading outputs are stored with `handoff put`.
-  uint64_t memory_bytes = 0;           // --memory-gib: an attempt with less runs out of memory.
+  TimeUs sleep_us = 0;          // --sleep-ms
+  uint32_t fail_attempts = 0;   // --fail-attempts: attempts up to this number write other bytes and fail.
+  uint32_t random_outputs = 0;  // --random-outputs: this many leading outputs differ between attempts.
+  uint32_t put_count = 0;       // --put-count: this many leading outputs are stored with `handoff put`.
+  uint32_t absent_percent = 0;  // --absent-percent: the chance that the bytes of an optional output make it absent.
+  uint64_t memory_bytes = 0;    // --memory-gib: an attempt with less runs out of memory.
   std::vector<uint64_t> output_sizes;  // OUTPUT:BYTES, in declared order.
 };
 

@@ -14,7 +14,7 @@ worker::AttemptExited make_exit_event(worker::SandboxId sandbox, pb::Outcome out
 }
 
 // The outputs are a function of the task and its inputs, except where the command says otherwise.
-std::vector<ObjectContent> compute_outputs(const AttemptId& id, const TaskCommand& command,
+std::vector<ObjectContent> compute_outputs(const AttemptId& id, const pb::TaskSpec& spec, const TaskCommand& command,
                                            const std::vector<ObjectContent>& inputs, Random& random) {
   uint64_t seed = mix_bits(id.task + 1);
   for (const ObjectContent& input : inputs) seed = mix_bits(seed + input.checksum.low);
@@ -22,8 +22,10 @@ std::vector<ObjectContent> compute_outputs(const AttemptId& id, const TaskComman
   for (const uint64_t size_bytes : command.output_sizes) {
     const bool is_random = outputs.size() < command.random_outputs || id.attempt <= command.fail_attempts;
     const uint64_t word = is_random ? random.draw_bits() : mix_bits(seed + outputs.size());
+    const bool is_absent = outputs.size() >= command.put_count && word % 100 < command.absent_percent &&
+                           std::ranges::binary_search(spec.optional_outputs(), outputs.size());
     // All empty objects have the same bytes.
-    outputs.push_back({size_bytes, {size_bytes == 0 ? 1 : word, 1}});
+    outputs.push_back(is_absent ? kAbsentContent : ObjectContent{size_bytes, {size_bytes == 0 ? 1 : word, 1}});
   }
   return outputs;
 }
@@ -86,7 +88,8 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   world_.observer->observe_attempt_start(machine.index, *sandbox.assign, sandbox.inputs);
 
   const HardwareSettings& hardware = world_.scenario.hardware;
-  sandbox.outputs = compute_outputs(sandbox.attempt, sandbox.command, sandbox.inputs, world_.random);
+  sandbox.outputs =
+      compute_outputs(sandbox.attempt, sandbox.assign->spec(), sandbox.command, sandbox.inputs, world_.random);
   double io_seconds = 0;
   for (const ObjectContent& input : sandbox.inputs) io_seconds += input.size_bytes / hardware.read_bytes_per_second;
   for (const ObjectContent& output : sandbox.outputs) io_seconds += output.size_bytes / hardware.write_bytes_per_second;
@@ -175,6 +178,7 @@ void TaskRunner::write_bytes(Sandbox& sandbox, uint64_t size_bytes) {
 
 void TaskRunner::store_output(Sandbox& sandbox, uint32_t output_index, bool is_synced) {
   const ObjectContent& content = sandbox.outputs[output_index];
+  if (content.is_absent) return;
   sandbox.stored_bytes -= content.size_bytes;
   sandbox.reserved_bytes -= std::min(sandbox.reserved_bytes, content.size_bytes);
   host_.store.add_output(sandbox.get_output_id(output_index), content, is_synced);
@@ -249,7 +253,7 @@ void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
     if (std::exchange(*is_reported, true)) {
       --early_report_count_;
       for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index) {
-        host_.store.finish_sync(sandbox.get_output_id(index));
+        if (!sandbox.outputs[index].is_absent) host_.store.finish_sync(sandbox.get_output_id(index));
       }
     } else if (has_failed) {
       world_.observer->observe_disk_error(sandbox.attempt);

@@ -1,6 +1,7 @@
 #include "scheduler/api/queries.h"
 
 #include "base/units.h"
+#include "job/absent_entry.h"
 #include "job/outside_state.h"
 #include "job/resumed_graph.h"
 #include "protocol/environment.h"
@@ -18,7 +19,7 @@ constexpr int kMaxListedCount = 10;
 
 const char* get_task_state(const Job& job, TaskIndex task) {
   const TaskState state = job.get_row(task).state;
-  if (state == TaskState::kDone) return "finished";
+  if (state == TaskState::kDone) return job.get_row(task).is_skipped() ? "skipped" : "finished";
   if (state == TaskState::kFailed) return job.get_row(task).is_cancelled() ? "cancelled" : "failed";
   if (!job.is_live()) return "cancelled";
   if (state != TaskState::kPending) return "running";
@@ -26,8 +27,9 @@ const char* get_task_state(const Job& job, TaskIndex task) {
 }
 
 const char* get_object_state(const CoreView& core, const Job& job, ObjectIndex object) {
+  if (job.is_absent(object)) return "absent";
   if (job.has_copy(object)) return "stored";
-  if (job.is_skipped(job.graph->get_producer(object)) && job.objects[object].reference_count > 0) return "pending";
+  if (job.is_kept(job.graph->get_producer(object)) && job.objects[object].reference_count > 0) return "pending";
   // After a restart, a worker may yet report it.
   if (job.get_object_row(object).attempt == 0 || core.get_awaited_worker_count() > 0) return "pending";
   return job.objects[object].reference_count > 0 ? "lost" : "deleted";
@@ -48,8 +50,8 @@ void describe_object(const CoreView& core, const Job& job, ObjectIndex object, p
   status->set_name(job.graph->get_object_name(object));
   status->set_state(get_object_state(core, job, object));
   status->set_size_bytes(row.size_bytes);
-  if (row.attempt != 0) status->set_checksum(format_checksum(row.checksum));
-  status->set_attempt(row.attempt);
+  if (row.attempt != 0 && !row.is_absent) status->set_checksum(format_checksum(row.checksum));
+  status->set_attempt(row.attempt == kSkipAttempt ? 0 : row.attempt);
   status->set_reference_count(job.objects[object].reference_count);
   for (const WorkerIndex holder : job.objects[object].holders) {
     const WorkerEntry& worker = core.get_worker(holder);
@@ -98,6 +100,31 @@ void explain_inputs(const Job& job, TaskIndex task, pb::TaskDetails* details) {
     details->add_explanation(fmt::format("{} more inputs are not available", count - kMaxListedCount));
 }
 
+void explain_absences(const Job& job, TaskIndex task, pb::TaskDetails* details) {
+  const auto is_absent = [&](ObjectIndex object) { return job.is_absent(object); };
+  if (!job.get_row(task).is_skipped()) {
+    for (const auto& [count, noun] :
+         {std::pair(std::ranges::count_if(job.graph->get_inputs(task), is_absent), "inputs"),
+          std::pair(std::ranges::count_if(job.get_outputs(task), is_absent), "optional outputs")}) {
+      if (count > 0) details->add_explanation(fmt::format("absent {}: {}", noun, count));
+    }
+    return;
+  }
+  // Follows the first absent input back to the task that has not written it. A rollback may have changed any of them.
+  for (std::string subject = "it"; details->explanation_size() < kMaxListedCount;) {
+    const std::span<const ObjectIndex> entry = job.graph->find_absent_entry(task, is_absent);
+    if (entry.empty()) return;
+    details->add_explanation(
+        fmt::format("{} is skipped, because {}", subject, describe_absent_entry(*job.graph, entry)));
+    task = job.graph->get_producer(entry.front());
+    subject = job.graph->get_task_name(task);
+    if (job.get_row(task).is_skipped()) continue;
+    return details->add_explanation(job.is_upload(task)
+                                        ? fmt::format("--resume has kept that absent result of {}", subject)
+                                        : fmt::format("{} has succeeded without writing that output", subject));
+  }
+}
+
 void explain_task(const CoreView& core, const Policy& policy, const Job& job, TaskIndex task,
                   pb::TaskDetails* details) {
   const TaskRow& row = job.get_row(task);
@@ -111,7 +138,7 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
   }
   build_attempt_spec(job, task, details->mutable_spec(), &input_objects);
   if (row.is_partial) details->add_explanation("it lacks the output of a failed task, so --resume runs it again");
-  if (row.state == TaskState::kDone) return;
+  if (row.state == TaskState::kDone) return explain_absences(job, task, details);
   if (!job.is_live() || row.state == TaskState::kFailed || row.state == TaskState::kPending) {
     explain_inputs(job, task, details);
   } else if (row.state == TaskState::kSaving) {

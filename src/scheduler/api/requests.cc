@@ -24,6 +24,7 @@ void list_results(const CoreView& core, const Job& job, const pb::CollectRequest
   for (const ObjectIndex object : job.collectable_results) {
     if (static_cast<uint32_t>(reply->locations_size()) == max_count) return;
     if (skipped.contains(object)) continue;
+    if (job.is_absent(object)) add_location(job, object, reply);
     auto holders = job.objects[object].holders;
     std::ranges::stable_sort(holders, {},
                              [&](WorkerIndex holder) { return core.get_worker(holder).health.push_failed_until; });

@@ -153,12 +153,6 @@ void discard_attempt(State& state, Job& job, TaskIndex task, const WorkerEntry& 
                   max_signal_count, state.options.max_worker_losses, worker.get_name()));
 }
 
-bool has_partial_inputs(const Job& job, TaskIndex task) {
-  const auto is_partial = [&](ObjectIndex input) { return job.get_row(job.graph->get_producer(input)).is_partial; };
-  return !job.reduced_inputs.empty() &&
-         (job.reduced_inputs.contains(task) || std::ranges::any_of(job.get_inputs(task), is_partial));
-}
-
 enum class Verdict : uint8_t { kCommit, kDefer, kNotStarted, kDiscard, kOutage, kNoSpace, kUnreproduced, kFailure };
 
 Verdict validate_report(const State& state, const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
@@ -288,7 +282,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   assign->set_follows_failure(row.failure_count > 0 || job.tasks[task].has_refused_link);
   assign->set_priority(job.graph->get_priority());
   // A later attempt reports only synced outputs, so that a failing disk is blamed and a rerun replaces nothing early.
-  if (row.attempt_count == 1 && job.can_rerun(task)) {
+  if (row.attempt_count == 1 && !row.is_skipped() && job.can_rerun(task)) {
     assign->set_early_report_delay_us(state.options.early_report_delay_us);
   }
   assign->set_has_disk_hint(job.graph->get_settings(task).disk_hint_bytes > 0);

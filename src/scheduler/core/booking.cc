@@ -325,7 +325,7 @@ void derive_booking(Job& job) {
     job.tasks[task].sandbox_input_bytes = 0;
     for (const ObjectIndex input : job.graph->get_inputs(task))
       job.tasks[task].sandbox_input_bytes += get_booked_sandbox_bytes(job, task, job.get_object_row(input));
-    if (job.get_row(task).committed_attempt == 0) continue;
+    if (job.get_row(task).committed_attempt == 0 || job.get_row(task).is_skipped()) continue;
     sizes.clear();
     for (const ObjectIndex output : job.get_outputs(task)) sizes.push_back(job.get_size(output));
     add_sample(job, task, sizes, 0);

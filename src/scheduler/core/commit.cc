@@ -18,7 +18,7 @@ namespace handoff {
 namespace {
 
 bool has_outdated_producer(const Job& job, TaskIndex task) {
-  return std::ranges::any_of(job.get_inputs(task),
+  return std::ranges::any_of(job.graph->get_inputs(task),
                              [&](ObjectIndex input) { return !job.is_current(job.graph->get_producer(input)); });
 }
 
@@ -63,10 +63,38 @@ void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex 
   if (row.state == TaskState::kAssigned) revoke_attempt(state, job, consumer);
 }
 
-// Returns the rows that the outputs get, and deletes the replicas of those whose bytes are new. Appends the outputs
-// that had other bytes before to `changed_outputs`.
-std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task, const pb::AttemptFinished& report,
-                                         std::vector<ObjectIndex>* changed_outputs) {
+// How a report differs from the task's last commit.
+struct OutputChanges {
+  bool has_new_presence = false;  // An output has become present or absent.
+  bool keeps_consumers = false;   // The difference does not matter to those that have committed.
+  // Those with other bytes. With `has_new_presence`, each that is or was present: the consumers of an output with the
+  // same bytes may have read those of an earlier equivalent attempt.
+  std::vector<ObjectIndex> outputs;
+};
+
+OutputChanges compare_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
+  const TaskRow& row = job.get_row(task);
+  const auto get_content = [&](ObjectIndex output) {
+    return from_proto(report.outputs(static_cast<int>(output - job.graph->get_first_output(task))));
+  };
+  OutputChanges changes;
+  if (row.has_committed()) {
+    changes.has_new_presence = std::ranges::any_of(job.get_outputs(task), [&](ObjectIndex output) {
+      return get_content(output).is_absent != job.is_absent(output);
+    });
+    std::ranges::copy_if(job.get_outputs(task), std::back_inserter(changes.outputs), [&](ObjectIndex output) {
+      return get_content(output) != job.get_object_row(output).get_content() ||
+             (changes.has_new_presence && !job.is_absent(output));
+    });
+  }
+  // After a stale task's rerun, different bytes are a real change even with rerun=equivalent.
+  changes.keeps_consumers =
+      job.graph->get_settings(task).rerun == RerunMode::kEquivalent && !row.is_stale && !changes.has_new_presence;
+  return changes;
+}
+
+// Returns the rows that the outputs get, and deletes the replicas of those whose bytes are new.
+std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task, const pb::AttemptFinished& report) {
   std::vector<ObjectRow> rows = copy_output_rows(job, task);
   pb::JobTotals& totals = state.change_totals(job);
   for (int index = 0; index < report.outputs_size(); ++index) {
@@ -77,8 +105,7 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
     if (row.attempt != 0 && row.get_content() == content) continue;
     delete_all_replicas(state, job, output, DeleteReason::kSuperseded);
     invalidate_stored_copies(state, job, output);
-    if (job.get_row(task).has_committed()) changed_outputs->push_back(output);
-    row = {content.size_bytes, content.checksum, content.modified_at_ns, report.id().attempt(), content.is_directory};
+    row = make_object_row(content, report.id().attempt());
   }
   return rows;
 }
@@ -130,37 +157,23 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
   if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);
 }
 
-}  // namespace
-
-void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns) {
-  if (limit_ns == INT64_MAX) return;
-  std::vector<int64_t*> times_ns;
-  for (ObjectRow& row : rows) times_ns.push_back(&row.modified_at_ns);
-  std::ranges::sort(times_ns, std::greater(), [](const int64_t* time_ns) { return *time_ns; });
-  for (size_t index = 0; index < times_ns.size() && *times_ns[index] > limit_ns; ++index) {
-    const int64_t original_ns = std::exchange(*times_ns[index], limit_ns);
-    if (index + 1 < times_ns.size() && *times_ns[index + 1] < original_ns && limit_ns > kOutputTimeStepNs)
-      limit_ns -= kOutputTimeStepNs;
-  }
-}
-
-void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report) {
-  TaskRow row = job.get_row(task);
-  const bool is_rerun = row.has_committed();
+// `row` is that of the task, with the caller's changes. `worker` is null for a skip.
+void commit_outputs(State& state, Job& job, TaskIndex task, TaskRow row, WorkerEntry* worker,
+                    const pb::AttemptFinished& report) {
+  const bool is_rerun = row.has_committed() && worker != nullptr;
   const bool is_rollback_in_progress = job.counts.stale_task_count > 0;
   const bool is_equivalent = job.graph->get_settings(task).rerun == RerunMode::kEquivalent;
-  // After a stale task's rerun, different bytes are a real change even with rerun=equivalent.
-  const bool keeps_consumers = is_equivalent && !row.is_stale;
-  if (!report.exit().stdout_tail().empty() || !report.exit().stderr_tail().empty() || row.failure_count > 0) {
-    add_attempt_report(state, job, task, worker, report);
-  }
-  record_environment(state, job, worker);
-  std::vector<ObjectIndex> changed_outputs;
-  std::vector<ObjectRow> outputs = build_output_rows(state, job, task, report, &changed_outputs);
+  const OutputChanges changes = compare_outputs(job, task, report);
+  const bool keeps_consumers = changes.keeps_consumers;
+  const std::vector<ObjectIndex>& changed_outputs = changes.outputs;
+  std::vector<ObjectRow> outputs = build_output_rows(state, job, task, report);
   limit_modification_times(outputs, job.graph->get_output_time_limit_ns(task));
   // What descends from a changed output stays newer, even if it keeps its commit or its bytes, as an index may.
-  for (const ObjectIndex output : changed_outputs)
-    outputs[output - job.graph->get_first_output(task)].modified_at_ns = job.get_object_row(output).modified_at_ns;
+  for (const ObjectIndex output : changed_outputs) {
+    ObjectRow& changed = outputs[output - job.graph->get_first_output(task)];
+    if (!changed.is_absent && !job.is_absent(output))
+      changed.modified_at_ns = job.get_object_row(output).modified_at_ns;
+  }
   const std::vector<ObjectIndex> rolled_back_logs = find_logs_to_roll_back(job, task, changed_outputs);
   const bool rolls_back_log_readers = !rolled_back_logs.empty();
   // Like any consumer, the collector gets all results from one attempt, so it keeps only a complete set.
@@ -183,18 +196,21 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   renew_export(state, job, task, keeps_results);
   if (!changed_outputs.empty()) {
     uint8_t& rollback_count = job.tasks[task].rollback_count;
-    if ((!is_equivalent || rolls_back_log_readers) && !row.is_stale && rollback_count < UINT8_MAX) ++rollback_count;
+    if ((!keeps_consumers || rolls_back_log_readers) && !row.is_stale && rollback_count < UINT8_MAX) ++rollback_count;
     invalidate_sent_digests(job, task);
     add_job_event(state, job, "output_changed", task,
-                  fmt::format("attempt {} changed {} outputs, such as {}; committed consumers {}", row.attempt_count,
+                  fmt::format("{} changed {}{} outputs, such as {}; committed consumers {}",
+                              worker == nullptr ? "its skip" : fmt::format("attempt {}", row.attempt_count),
+                              changes.has_new_presence ? "which outputs are present, and so " : "",
                               changed_outputs.size(), job.graph->get_object_name(changed_outputs.front()),
                               !keeps_consumers         ? "rerun"
                               : rolls_back_log_readers ? "stay (rerun=equivalent), except for the readers of a log"
                                                        : "stay (rerun=equivalent)"));
   }
 
-  row.state = job.can_rerun(task) && !report.is_syncing() ? TaskState::kDone : TaskState::kSaving;
-  row.committed_attempt = row.attempt_count;
+  row.state =
+      worker == nullptr || (job.can_rerun(task) && !report.is_syncing()) ? TaskState::kDone : TaskState::kSaving;
+  row.committed_attempt = report.id().attempt();
   row.committed_worker = kNone;
   record_usage(job, report, &row);
   row.rerun_count += is_rerun ? 1 : 0;
@@ -211,18 +227,50 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   book_sandbox_inputs(state, job, task, outputs);
   update_task(state, job, task, row, outputs);
   for (const ObjectIndex output : job.get_outputs(task)) {
-    add_output_replica(state, job, output, worker, row.attempt_count);
+    if (changes.has_new_presence) update_availability(state, job, output);
+    if (!job.is_absent(output)) add_output_replica(state, job, output, *worker, row.attempt_count);
   }
   if (is_rollback_in_progress) propagate_staleness(state, job, task);
   if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);  // An ancestor may have failed meanwhile.
 
-  ++state.metrics.commit_count;
   state.metrics.rerun_count += is_rerun ? 1 : 0;
   if (row.state == TaskState::kSaving) finish_saving(state, job, task);
 }
 
+}  // namespace
+
+void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns) {
+  if (limit_ns == INT64_MAX) return;
+  std::vector<int64_t*> times_ns;
+  for (ObjectRow& row : rows) times_ns.push_back(&row.modified_at_ns);
+  std::ranges::sort(times_ns, std::greater(), [](const int64_t* time_ns) { return *time_ns; });
+  for (size_t index = 0; index < times_ns.size() && *times_ns[index] > limit_ns; ++index) {
+    const int64_t original_ns = std::exchange(*times_ns[index], limit_ns);
+    if (index + 1 < times_ns.size() && *times_ns[index + 1] < original_ns && limit_ns > kOutputTimeStepNs)
+      limit_ns -= kOutputTimeStepNs;
+  }
+}
+
+void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report) {
+  const TaskRow& row = job.get_row(task);
+  if (!report.exit().stdout_tail().empty() || !report.exit().stderr_tail().empty() || row.failure_count > 0) {
+    add_attempt_report(state, job, task, worker, report);
+  }
+  record_environment(state, job, worker);
+  ++state.metrics.commit_count;
+  commit_outputs(state, job, task, row, &worker, report);
+}
+
+void commit_skip(State& state, Job& job, TaskIndex task, const pb::AttemptFinished& report) {
+  TaskRow row = job.get_row(task);
+  row.worker = kNone;
+  row.is_partial = has_partial_inputs(job, task);
+  commit_outputs(state, job, task, row, nullptr, report);
+}
+
 bool is_saved(State& state, const Job& job, ObjectIndex output) {
   const Object& entry = job.objects[output];
+  if (job.is_absent(output)) return true;
   if (job.can_rerun(job.graph->get_producer(output)))
     return entry.reference_count == 0 || entry.durable_count > 0 || job.is_stored_durably(output);
   // No rerun replaces a lost output that only a takeover would read, so its task must not wait for it.
@@ -249,7 +297,8 @@ void finish_saving(State& state, Job& job, TaskIndex task) {
       const TaskRow& row = job.get_row(job.graph->get_producer(input));
       return row.is_stale && row.state == TaskState::kFailed;
     };
-    if (std::ranges::any_of(job.get_inputs(task), has_failed_rollback)) discard_unsaved_outputs(state, job, task);
+    if (std::ranges::any_of(job.graph->get_inputs(task), has_failed_rollback))
+      discard_unsaved_outputs(state, job, task);
     return;
   }
   // Outputs are saved roughly in order, so starting with the last one keeps the total time linear.
@@ -268,24 +317,12 @@ void mark_saved(State& state, Job& job, TaskIndex task) {
 }
 
 std::optional<TaskIndex> find_contradicted_task(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
-  const TaskRow& row = job.get_row(task);
-  if (!row.has_committed() || (job.graph->get_settings(task).rerun == RerunMode::kEquivalent && !row.is_stale))
-    return std::nullopt;
-  std::vector<ObjectIndex> changed_outputs;
-  ObjectIndex output = job.graph->get_first_output(task);
-  for (const pb::ObjectContent& content : report.outputs()) {
-    if (from_proto(content) != job.get_object_row(output).get_content()) changed_outputs.push_back(output);
-    ++output;
-  }
-  return find_never_descendant(job, std::move(changed_outputs));
+  OutputChanges changes = compare_outputs(job, task, report);
+  return changes.keeps_consumers ? std::nullopt : find_never_descendant(job, std::move(changes.outputs));
 }
 
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
-  ObjectIndex output = job.graph->get_first_output(task);
-  return job.get_row(task).has_committed() &&
-         std::ranges::any_of(report.outputs(), [&](const pb::ObjectContent& content) {
-           return from_proto(content) != job.get_object_row(output++).get_content();
-         });
+  return !compare_outputs(job, task, report).outputs.empty();
 }
 
 }  // namespace handoff

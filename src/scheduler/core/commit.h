@@ -9,6 +9,8 @@ namespace handoff {
 void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns);
 // Requires that the attempt is the task's current one, is not revoked, and has reported every output.
 void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report);
+// Commits a pending task without a worker. `report` has kSkipAttempt, and every output as absent.
+void commit_skip(State& state, Job& job, TaskIndex task, const pb::AttemptFinished& report);
 // Whether `report`, which has every output, differs from the task's committed attempt.
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
 // Returns a finished task with rerun=never that the commit of `report` would roll back. Such a report is rejected.

@@ -20,6 +20,7 @@
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/sessions.h"
 #include "scheduler/core/shortage.h"
+#include "scheduler/core/skips.h"
 #include "scheduler/core/stall.h"
 #include "scheduler/core/storage_orders.h"
 #include "scheduler/core/store_cleanup.h"
@@ -273,6 +274,10 @@ void Core::notify_policy() {
 }
 
 absl::btree_set<JobId> Core::finish_turn() {
+  if (!state_.worklists.undecided_tasks.empty()) {
+    notify_policy();
+    decide_tasks(state_);
+  }
   process_object_worklists(state_);
   start_waiting_copies(state_);
   process_storage_queues(state_);
@@ -299,7 +304,7 @@ Effects Core::take_effects() {
   effects.has_deferred_work = turn_result_.has_deferred_work || !lists.underreplicated_objects.empty() ||
                               !lists.copy_sources.empty() || !state_.admission.rebuilding_profiles.empty() ||
                               !state_.storage.due_queues.empty() || !state_.storage.unexported_tasks.empty() ||
-                              (has_listed_work && !state_.is_in_grace_period());
+                              !lists.undecided_tasks.empty() || (has_listed_work && !state_.is_in_grace_period());
   return effects;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "job/digest_keys.h"
 #include "protocol/environment.h"
 #include "protocol/result_hash.h"
 #include "scheduler/core/journal.h"
@@ -40,6 +41,14 @@ uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_cont
   return hash_outputs(0, count_digest_outputs(*job.graph, task), get_content);
 }
 
+// `is_absent` takes an index among the outputs of `task`.
+template <typename Function>
+uint64_t hash_presence(const Job& job, TaskIndex task, const Function& is_absent) {
+  return hash_outputs(0, job.graph->get_declared_output_count(task), [&](uint32_t index) {
+    return ObjectContent{.checksum = {is_absent(index) ? 1U : 2U, 0}};
+  });
+}
+
 // Returns 0 if compute_digest covers every output of `task`.
 uint64_t compute_log_digest(const Job& job, TaskIndex task) {
   const uint32_t first_index = count_digest_outputs(*job.graph, task);
@@ -66,6 +75,10 @@ void add_task_digests(const Job& job, TaskIndex task, Message* reply) {
   reply->add_task_fingerprints(job.get_fingerprint(task));
   reply->add_task_digests(job.is_live() ? compute_committed_digest(job, task)
                                         : get_element(totals.task_digests(), task));
+  if (job.graph->has_optional_outputs(task)) {
+    reply->add_task_fingerprints(make_presence_fingerprint(job.get_fingerprint(task)));
+    reply->add_task_digests(compute_presence_digest(job, task));
+  }
   const uint64_t log_digest = job.is_live() ? compute_log_digest(job, task) : get_element(totals.log_digests(), task);
   if (log_digest == 0) return;
   reply->add_task_fingerprints(make_log_fingerprint(job.get_fingerprint(task)));
@@ -131,8 +144,15 @@ bool has_renewable_results(const pb::JobTotals& totals) {
 bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
   const uint64_t expected_digest = job.graph->get_expected_digest(task);
   const auto get_content = [&](uint32_t index) { return from_proto(report.outputs(static_cast<int>(index))); };
-  return expected_digest == 0 || job.get_row(task).is_partial ||
-         expected_digest == compute_digest(job, task, get_content);
+  if (expected_digest == 0 || job.get_row(task).is_partial) return true;
+  const auto is_absent = [&](uint32_t index) { return get_content(index).is_absent; };
+  return expected_digest == (must_reproduce_only_presence(*job.graph, task) ? hash_presence(job, task, is_absent)
+                                                                            : compute_digest(job, task, get_content));
+}
+
+uint64_t compute_presence_digest(const Job& job, TaskIndex task) {
+  return hash_presence(job, task,
+                       [&](uint32_t index) { return job.is_absent(job.graph->get_first_output(task) + index); });
 }
 
 uint64_t compute_committed_digest(const Job& job, TaskIndex task) {
@@ -154,7 +174,8 @@ void record_environment(State& state, Job& job, const WorkerEntry& worker) {
 }
 
 void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optional<TaskIndex> never_descendant) {
-  state.change_totals(job).add_unreproduced_fingerprints(job.graph->get_fingerprint(task));
+  const uint64_t fingerprint = job.graph->get_fingerprint(task);
+  state.change_totals(job).add_unreproduced_fingerprints(find_digest_key(*job.graph, task).value_or(fingerprint));
   const std::string difference =
       never_descendant ? fmt::format(
                              "its rerun wrote other bytes than those from which task {}, which has rerun=never, "
@@ -163,7 +184,9 @@ void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optiona
                        : "its outputs differ from those that the results kept by --resume were made from. Run with "
                          "--resume again to recompute those results";
   fail_task(state, job, task, job.journaled.tasks[task],
-            difference + ", or set rerun=equivalent if the difference does not matter");
+            difference + (must_reproduce_only_presence(*job.graph, task)
+                              ? ". Even with rerun=equivalent, a rerun must write the same optional outputs"
+                              : ", or set rerun=equivalent if the difference does not matter"));
   // The command has succeeded, so a result without these outputs would lack data that the next resume provides.
   fail_pending_descendants(state, job, task);
 }
@@ -187,7 +210,7 @@ void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* re
     const TaskIndex task = stack.back();
     stack.pop_back();
     add_task_digests(job, task, reply);
-    for (const ObjectIndex input : job.get_inputs(task)) push_producer(input);
+    for (const ObjectIndex input : job.get_dependencies(task)) push_producer(input);
   }
 }
 
@@ -198,8 +221,8 @@ void add_receipt_digests(State& state, const Job& job, TaskIndex task, pb::Commi
     stack.pop_back();
     add_task_digests(job, next, receipt);
     if (next != task && job.get_row(next).has_receipt) continue;
-    state.metrics.lookup_count += job.get_inputs(next).size();
-    for (const ObjectIndex input : job.get_inputs(next)) {
+    state.metrics.lookup_count += job.graph->get_inputs(next).size();
+    for (const ObjectIndex input : job.get_dependencies(next)) {
       const TaskIndex producer = job.graph->get_producer(input);
       if (!job.is_upload(producer) && visited_tasks.insert(producer).second) stack.push_back(producer);
     }

@@ -41,5 +41,7 @@ void invalidate_sent_digests(Job& job, TaskIndex task);
 
 // Returns the digest of the outputs that `task` has committed.
 uint64_t compute_committed_digest(const Job& job, TaskIndex task);
+// Returns the digest under make_presence_fingerprint. The job may have ended.
+uint64_t compute_presence_digest(const Job& job, TaskIndex task);
 
 }  // namespace handoff

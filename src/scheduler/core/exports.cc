@@ -27,6 +27,13 @@ WorkerEntry* choose_receipt_writer(State& state, const Job& job, TaskIndex task)
   return nullptr;
 }
 
+// These are exported with the task's other results, but are not among the objects of the order, which it reads.
+auto get_absent_results(const Job& job, TaskIndex task) {
+  return job.get_outputs(task) | std::views::filter([&job](ObjectIndex output) {
+           return job.is_pending_result(output) && job.is_absent(output);
+         });
+}
+
 void send_export(State& state, Job& job, TaskIndex task, WorkerEntry& worker, std::vector<ObjectIndex> results) {
   pb::ExportResults& message = *state.outbox.add_message(worker)->mutable_export_results();
   message.set_job(job.get_id());
@@ -38,12 +45,14 @@ void send_export(State& state, Job& job, TaskIndex task, WorkerEntry& worker, st
   if (!state.outbox.has_records()) record_changed_totals(state);
   message.set_task_name(job.graph->get_task_name(task));
   message.set_discards_replaced(job.graph->discards_replaced());
-  for (const ObjectIndex object : results) {
+  const auto add_result = [&](ObjectIndex object, uint32_t attempt) {
     pb::ExportResults::Result& result = *message.add_results();
-    to_proto(ObjectId{job.get_id(), object, worker.replicas.at(job.get_key(object)).attempt}, result.mutable_id());
+    to_proto(ObjectId{job.get_id(), object, attempt}, result.mutable_id());
     to_proto(job.get_object_row(object).get_content(), result.mutable_content());
     result.set_path(job.graph->get_object_name(object));
-  }
+  };
+  for (const ObjectIndex object : results) add_result(object, worker.replicas.at(job.get_key(object)).attempt);
+  for (const ObjectIndex object : get_absent_results(job, task)) add_result(object, job.get_object_row(object).attempt);
   pb::CommitReceipt& receipt = *message.mutable_receipt();
   receipt.set_job_token(job.journaled.token);
   receipt.set_journal_position(state.outbox.get_position() + 1);
@@ -76,6 +85,7 @@ void review_export(State& state, Job& job, TaskIndex task) {
   // A stopped job recomputes no lost result, so it exports the others without it.
   if (job.is_stopped && !state.may_have_unprocessed_loss() && job.silent_replica_count == 0)
     std::erase_if(results, std::not_fn(is_available));
+  std::erase_if(results, [&](ObjectIndex result) { return job.is_absent(result); });
   const auto has_all_results = [&](const WorkerEntry& worker) {
     return std::ranges::all_of(results,
                                [&](ObjectIndex result) { return worker.has_present_replica(job.get_key(result)); });
@@ -105,6 +115,7 @@ void finish_export(State& state, Job& job, const StorageOrder& order) {
     mark_exported(state, job, result);
     set_delivery(state, job, result, Delivery::kDelivered);
   }
+  for (const ObjectIndex result : get_absent_results(job, task)) set_delivery(state, job, result, Delivery::kDelivered);
   state.worklists.changed_jobs.insert(job.get_id());
 }
 
@@ -123,6 +134,8 @@ void abandon_export(State& state, Job& job, const StorageOrder& order, const std
                 fmt::format("the results of task {} cannot be exported: {}",
                             job.graph->get_task_name(get_index(order.key)), replace_invalid_utf8(message)));
   for (const ObjectIndex result : order.objects) set_delivery(state, job, result, Delivery::kAbandoned);
+  for (const ObjectIndex result : get_absent_results(job, get_index(order.key)))
+    set_delivery(state, job, result, Delivery::kAbandoned);
   state.worklists.changed_jobs.insert(job.get_id());
 }
 

@@ -77,13 +77,19 @@ absl::Status check_job(const State& state, const Job& job) {
     const uint32_t missing_count = std::ranges::count_if(job.graph->get_inputs(task), [&](ObjectIndex input) {
       return !job.objects[input].is_available && !job.is_omitted_input(task, input);
     });
-    HANDOFF_REQUIRE((missing_count > 0 && row.attempt_count == 0) ||
+    const auto is_absent = [&](ObjectIndex input) { return job.is_absent(input); };
+    HANDOFF_REQUIRE(!entry.is_ready ||
+                        (job.graph->find_absent_entry(task, is_absent).empty() &&
+                         std::ranges::equal(job.get_inputs(task),
+                                            job.get_dependencies(task) | std::views::filter(std::not_fn(is_absent)))),
+                    "task={}", task);
+    HANDOFF_REQUIRE((missing_count > 0 && row.attempt_count == 0) || job.graph->has_optional_outputs() ||
                         std::ranges::equal(job.get_inputs(task), expected.get_inputs(task)),
                     "task={}", task);
     HANDOFF_REQUIRE(entry.missing_input_count == missing_count, "task={}", task);
-    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && !entry.is_delayed && row.state == TaskState::kPending &&
-                                       !job.is_stopped && !job.awaits_holders && !job.is_deferred_rerun(task) &&
-                                       !job.is_waiting_for_protection(task)),
+    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && !entry.is_delayed && !entry.is_undecided &&
+                                       row.state == TaskState::kPending && !job.is_stopped && !job.awaits_holders &&
+                                       !job.is_deferred_rerun(task) && !job.is_waiting_for_protection(task)),
                     "task={}", task);
     HANDOFF_REQUIRE(entry.has_stale_ancestor == expected.tasks[task].has_stale_ancestor, "task={}", task);
     HANDOFF_REQUIRE(

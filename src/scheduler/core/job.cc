@@ -45,6 +45,8 @@ void derive_references(Job& job, TaskIndex task) {
     if (!job.graph->is_result(output)) continue;
     ++job.counts.result_count;
     job.counts.delivered_result_count += job.journaled.objects[output].delivery == Delivery::kDelivered ? 1 : 0;
+    job.counts.absent_result_count +=
+        job.journaled.objects[output].delivery == Delivery::kDelivered && job.is_absent(output) ? 1 : 0;
     if (!job.is_pending_result(output)) continue;
     ++job.objects[output].reference_count;
     ++job.counts.pending_result_count;
@@ -69,10 +71,17 @@ void derive_task(Job& job, TaskIndex task) {
       entry.has_stale_ancestor = true;
     }
   }
-  if (entry.missing_input_count < job.graph->get_inputs(task).size()) reduce_inputs(job, task);
+  entry.may_be_skipped = job.graph->may_be_skipped(task);
+  if (entry.missing_input_count < job.graph->get_inputs(task).size() ||
+      (row.state == TaskState::kAssigned && job.graph->has_optional_outputs()))
+    reduce_inputs(job, task);
   if (row.state == TaskState::kFailed && row.failure_count > job.graph->get_settings(task).retries) {
     ++job.exhausted_task_count;
   }
+}
+
+bool is_left_out(const Job& job, TaskIndex task, ObjectIndex input) {
+  return job.is_omitted_input(task, input) || job.is_absent(input);
 }
 
 }  // namespace
@@ -83,7 +92,7 @@ void count_task(Job& job, TaskIndex task, int sign) {
   add(job.counts.open_task_count, is_open(row.state) ? 1 : 0);
   if (job.is_upload(task)) {
     add(job.counts.open_upload_count, is_open(row.state) ? 1 : 0);
-    add(job.counts.open_kept_result_count, is_open(row.state) && job.is_skipped(task) ? 1 : 0);
+    add(job.counts.open_kept_result_count, is_open(row.state) && job.is_kept(task) ? 1 : 0);
     return;
   }
   add(job.counts.tasks_by_state[static_cast<int>(row.state)], 1);
@@ -99,7 +108,10 @@ void count_task(Job& job, TaskIndex task, int sign) {
   add(array.task_count, 1);
   add(array.failed_count, row.state == TaskState::kFailed && !row.is_cancelled() ? 1 : 0);
   add(array.running_count, row.state == TaskState::kAssigned ? 1 : 0);
-  if (row.state == TaskState::kDone) {
+  if (row.state == TaskState::kDone && row.is_skipped()) {
+    add(job.counts.skipped_task_count, 1);
+    add(array.skipped_count, 1);
+  } else if (row.state == TaskState::kDone) {
     add(array.finished_count, 1);
     add(array.run_time_ms, row.run_time_ms);
   }
@@ -108,14 +120,27 @@ void count_task(Job& job, TaskIndex task, int sign) {
 void build_attempt_spec(const Job& job, TaskIndex task, pb::TaskSpec* spec,
                         google::protobuf::RepeatedField<uint32_t>* input_objects) {
   job.graph->build_task_spec(task, spec, input_objects,
-                             [&](ObjectIndex input) { return job.is_omitted_input(task, input); });
+                             [&](ObjectIndex input) { return is_left_out(job, task, input); });
   spec->set_memory_bytes(job.get_demand(task).memory_bytes);
 }
 
+bool has_partial_inputs(const Job& job, TaskIndex task) {
+  const auto is_partial = [&](ObjectIndex input) {
+    return job.is_omitted_input(task, input) || job.get_row(job.graph->get_producer(input)).is_partial;
+  };
+  return job.counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0 &&
+         std::ranges::any_of(job.graph->get_inputs(task), is_partial);
+}
+
 void reduce_inputs(Job& job, TaskIndex task) {
-  std::vector<ObjectIndex>& inputs = job.reduced_inputs[task] = {};
+  std::vector<ObjectIndex> inputs;
   std::ranges::remove_copy_if(job.graph->get_inputs(task), std::back_inserter(inputs),
-                              [&](ObjectIndex input) { return job.is_omitted_input(task, input); });
+                              [&](ObjectIndex input) { return is_left_out(job, task, input); });
+  if (inputs.size() < job.graph->get_inputs(task).size()) {
+    job.reduced_inputs[task] = std::move(inputs);
+  } else {
+    job.reduced_inputs.erase(task);
+  }
 }
 
 void derive_job_tables(Job& job) {

@@ -26,12 +26,15 @@ struct Task {
   uint32_t component = 0;
   WorkerIndex failed_worker = kNone;  // Where the last failed attempt ran.
   uint8_t worker_error_count = 0;
-  uint8_t signal_count = 0;         // Attempts that ended because a signal made their worker exit.
-  uint8_t rollback_count = 0;       // Reruns that changed its outputs although its inputs were the same. Saturates.
-  bool is_ready = false;            // Pending, neither delayed nor deferred, and no input is missing.
-  bool is_exclusive = false;        // The loss of one more worker would fail it, so it shares that with no other task.
-  bool is_delayed = false;          // By its retry_delay.
-  bool has_new_omission = false;    // Job::reduced_inputs is out of date.
+  uint8_t signal_count = 0;       // Attempts that ended because a signal made their worker exit.
+  uint8_t rollback_count = 0;     // Reruns that changed its outputs although its inputs were the same. Saturates.
+  bool is_ready = false;          // Pending, neither delayed, deferred nor undecided, and no input is missing.
+  bool is_exclusive = false;      // The loss of one more worker would fail it, so it shares that with no other task.
+  bool is_delayed = false;        // By its retry_delay.
+  bool has_new_omission = false;  // Job::reduced_inputs is out of date.
+  bool is_undecided = false;      // It may have absent inputs that decide_task has yet to look at. See skips.h.
+  bool may_be_skipped =
+      false;  // No input is prefetched for it. False once each entry of `inputs` has a present output.
   bool has_stale_ancestor = false;  // Set only for a committed task.
   bool has_never_descendant = false;
   bool needs_input_copies = false;
@@ -68,6 +71,7 @@ struct Component {
 struct ArrayProgress {
   uint32_t task_count = 0;
   uint32_t finished_count = 0;
+  uint32_t skipped_count = 0;  // Not in `finished_count`.
   uint32_t failed_count = 0;
   uint32_t running_count = 0;
   uint64_t run_time_ms = 0;  // Of the finished tasks.
@@ -77,6 +81,7 @@ struct ArrayProgress {
 struct JobCounts {
   uint32_t tasks_by_state[5] = {};         // Without uploads.
   uint32_t cancelled_task_count = 0;       // The part of the failed ones with TaskRow::is_cancelled.
+  uint32_t skipped_task_count = 0;         // The part of the done ones with TaskRow::is_skipped.
   uint32_t open_task_count = 0;            // With uploads.
   uint32_t open_protected_task_count = 0;  // Those with Job::has_protected_output.
   uint32_t open_upload_count = 0;
@@ -84,6 +89,7 @@ struct JobCounts {
   uint32_t result_count = 0;
   uint32_t pending_result_count = 0;
   uint32_t delivered_result_count = 0;
+  uint32_t absent_result_count = 0;    // The part of the delivered ones that is absent.
   uint32_t pending_receipt_count = 0;  // Tasks with Job::lacks_check_receipt.
   uint32_t stale_task_count = 0;
   uint32_t open_stale_task_count = 0;  // Non-zero while a rollback is in progress.
@@ -186,7 +192,7 @@ struct Job {
   ConnectionId digest_connection = 0;                // The collector that `is_digest_sent` refers to.
   std::vector<bool> is_digest_sent;                  // By task. Also set for those in `digest_stack`.
   std::vector<TaskIndex> digest_stack;               // Tasks whose digests and ancestors are still to be sent.
-  absl::flat_hash_map<TaskIndex, std::vector<ObjectIndex>> reduced_inputs;  // Of the tasks with omitted inputs.
+  absl::flat_hash_map<TaskIndex, std::vector<ObjectIndex>> reduced_inputs;  // See get_inputs.
   absl::btree_set<uint64_t> environment_hashes;                  // Known to be part of journaled.environment.
   absl::btree_map<TaskIndex, std::string> background_processes;  // As in AttemptStarted, if not empty.
   uint32_t ready_task_count = 0;
@@ -211,12 +217,24 @@ struct Job {
   const TaskRow& get_row(TaskIndex task) const { return journaled.tasks[task]; }
   const ObjectRow& get_object_row(ObjectIndex object) const { return journaled.objects[object]; }
   uint32_t get_rank(TaskIndex task) const { return plan->task_ranks[task]; }
-  // Without the omitted inputs, at the latest once the task is ready. References and holds cover all inputs.
+  // What the task reads: its inputs without the omitted and the absent ones, at the latest once it is ready. This stays
+  // the same while it is assigned. References and holds cover all inputs.
   std::span<const ObjectIndex> get_inputs(TaskIndex task) const {
     return reduced_inputs.empty() || !reduced_inputs.contains(task) ? graph->get_inputs(task) : reduced_inputs.at(task);
   }
   bool is_omitted_input(TaskIndex task, ObjectIndex input) const {
     return graph->is_optional_input(task, input) && get_row(graph->get_producer(input)).has_omitted_outputs();
+  }
+  // The inputs on which the task's commit depends. Those include the absent ones.
+  auto get_dependencies(TaskIndex task) const {
+    return graph->get_inputs(task) |
+           std::views::filter([this, task](ObjectIndex input) { return !is_omitted_input(task, input); });
+  }
+  // Whether the last commit of the object's producer has not written it. The job may have ended.
+  bool is_absent(ObjectIndex object) const {
+    if (!graph->has_optional_outputs()) return false;
+    if (!is_live()) return (journaled.totals.absent_objects(static_cast<int>(object / 64)) >> object % 64 & 1) != 0;
+    return get_object_row(object).is_absent && get_object_row(object).attempt != 0;
   }
   // The fingerprint under which the collector records the task's results and digest.
   uint64_t get_fingerprint(TaskIndex task) const {
@@ -257,19 +275,19 @@ struct Job {
   bool is_syncing(TaskIndex task) const { return get_row(task).state == TaskState::kSaving && can_rerun(task); }
   // Whether a consumer's worker should download the object. The consumer itself waits until it is available.
   bool can_prefetch(ObjectIndex object) const {
-    return objects[object].is_available ||
+    return (objects[object].is_available && !is_absent(object)) ||
            (objects[object].present_count > 0 && is_syncing(graph->get_producer(object)));
   }
   bool is_never_output(ObjectIndex object) const {
     return !can_recompute(object) && !is_upload(graph->get_producer(object));
   }
   // The results that --resume kept are restored by another upload.
-  bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }
+  bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_kept(task); }
   bool can_recompute(ObjectIndex object) const { return can_recompute_outputs(graph->get_producer(object)); }
   int64_t get_booked_copy_count(TaskIndex task) const {
     return can_recompute_outputs(task) && !totals.mirrors_outputs() ? 1 : booking.copy_count;
   }
-  bool is_skipped(TaskIndex task) const { return graph->get_settings(task).is_kept; }
+  bool is_kept(TaskIndex task) const { return graph->get_settings(task).is_kept; }
   bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }
   // Whether consumers that may rerun keep `object` stored after they commit.
   bool is_held_for_reruns(ObjectIndex object) const { return plan->is_hot_object[object] || !can_recompute(object); }
@@ -282,7 +300,7 @@ struct Job {
   // Whether workers write the results to a URL, in place of a collector.
   bool exports_results() const { return !graph->get_results_url().empty(); }
   // Whether `task` stands for results that a resume has kept at that URL. No client uploads them.
-  bool has_kept_exports(TaskIndex task) const { return exports_results() && is_skipped(task); }
+  bool has_kept_exports(TaskIndex task) const { return exports_results() && is_kept(task); }
   // Whether `task` has finished without results or consumers, and no receipt tells a resume of that yet.
   bool lacks_check_receipt(TaskIndex task) const {
     return exports_results() && get_row(task).state == TaskState::kDone && !get_row(task).has_receipt &&
@@ -296,8 +314,11 @@ struct Job {
   bool is_stored_durably(ObjectIndex object) const {
     return is_in_store(object) || (get_object_row(object).is_exported && can_recompute(object));
   }
-  // Whether the object has a stored copy, or a complete replica on a worker that is not silent.
-  bool has_copy(ObjectIndex object) const { return objects[object].present_count > 0 || has_stored_copy(object); }
+  // Whether the object has a stored copy, or a complete replica on a worker that is not silent. The journal
+  // is the copy of an absent object, so that is never lost.
+  bool has_copy(ObjectIndex object) const {
+    return objects[object].present_count > 0 || has_stored_copy(object) || is_absent(object);
+  }
   bool is_lost(ObjectIndex object) const { return objects[object].reference_count > 0 && !has_copy(object); }
 };
 
@@ -308,7 +329,10 @@ void count_task(Job& job, TaskIndex task, int sign);
 void build_attempt_spec(const Job& job, TaskIndex task, pb::TaskSpec* spec,
                         google::protobuf::RepeatedField<uint32_t>* input_objects);
 
-// Removes the inputs that are omitted so far from job.get_inputs(task).
+// Whether the task lacks an omitted input, or depends on the output of such a task.
+bool has_partial_inputs(const Job& job, TaskIndex task);
+
+// Makes job.get_inputs(task) return the inputs that are neither omitted nor absent so far.
 void reduce_inputs(Job& job, TaskIndex task);
 
 // Computes the tables of tasks, objects and components from `job.journaled`, with no replica known.

@@ -15,6 +15,7 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/shortage.h"
+#include "scheduler/core/skips.h"
 #include "scheduler/core/store_cleanup.h"
 #include "scheduler/core/stored_copies.h"
 #include "scheduler/core/takeover.h"
@@ -42,9 +43,8 @@ void derive_upload_rows(Job& job) {
     for (const ObjectIndex output : job.get_outputs(task)) {
       if (job.graph->get_consumers(output).empty()) continue;
       const ObjectContent content = job.graph->get_upload_content(output);
-      job.journaled.objects.get_mutable(output) = {content.size_bytes, content.checksum, content.modified_at_ns, 1,
-                                                   content.is_directory};
-      job.journaled.objects.get_mutable(output).is_exported = job.has_kept_exports(task);
+      job.journaled.objects.get_mutable(output) = make_object_row(content, 1);
+      job.journaled.objects.get_mutable(output).is_exported = job.has_kept_exports(task) && !content.is_absent;
     }
   }
 }
@@ -56,7 +56,8 @@ void derive_job(Job& job) {
   derive_job_tables(job);
   derive_booking(job);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
-    job.tasks[task].is_ready = job.get_inputs(task).empty() && job.get_row(task).state == TaskState::kPending;
+    job.tasks[task].is_ready =
+        job.tasks[task].missing_input_count == 0 && job.get_row(task).state == TaskState::kPending;
     job.ready_task_count += job.tasks[task].is_ready ? 1 : 0;
   }
 }
@@ -64,7 +65,8 @@ void derive_job(Job& job) {
 std::vector<ObjectIndex> list_unsaved_uploads(const Job& job) {
   std::vector<ObjectIndex> objects;
   for (const UploadRecord& upload : job.graph->get_uploads()) {
-    if (job.objects[upload.object].is_needed() && !job.has_stored_copy(upload.object)) objects.push_back(upload.object);
+    if (job.objects[upload.object].is_needed() && !job.has_stored_copy(upload.object) && !upload.is_absent)
+      objects.push_back(upload.object);
   }
   return objects;
 }
@@ -107,6 +109,7 @@ void activate_job(State& state, Job& job) {
   state.notify_change({Change::kJobStarted, job.get_key(0)});
   update_protection_wait(state, job);
   activate_stored_copies(state, job);
+  activate_absent_objects(state, job);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     restore_retry_delay(state, job, task);
     restore_failure_history(state, job, task);
@@ -307,7 +310,8 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   counts.set_waiting(count_tasks(TaskState::kPending) - job.ready_task_count);
   counts.set_ready(job.ready_task_count);
   counts.set_running(count_tasks(TaskState::kAssigned) + count_tasks(TaskState::kSaving));
-  counts.set_finished(count_tasks(TaskState::kDone));
+  counts.set_finished(count_tasks(TaskState::kDone) - job.counts.skipped_task_count);
+  counts.set_skipped(job.counts.skipped_task_count);
   counts.set_failed(count_tasks(TaskState::kFailed) - job.counts.cancelled_task_count);
   counts.set_cancelled(job.counts.cancelled_task_count);
   status.set_adopted_task_count(journaled.takeover.task_count());
@@ -330,6 +334,7 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   status.set_result_count(job.counts.result_count);
   status.set_kept_result_count(job.graph->get_kept_result_count());
   status.set_delivered_result_count(job.counts.delivered_result_count);
+  status.set_absent_result_count(job.counts.absent_result_count);
   status.set_uncollected_result_count(job.collectable_results.size());
   status.set_submitted_at_unix_ms(journaled.submitted_at_unix_ms);
   const int64_t end_unix_ms =
@@ -344,6 +349,7 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
     array.set_name(job.graph->get_array(index).name);
     array.set_task_count(progress.task_count);
     array.set_finished(progress.finished_count);
+    array.set_skipped(progress.skipped_count);
     array.set_failed(progress.failed_count);
     array.set_running(progress.running_count);
     array.set_mean_run_seconds(static_cast<double>(progress.run_time_ms) / 1000 /
@@ -370,6 +376,7 @@ void end_job(State& state, Job& job, const char* final_state) {
   counts.set_ready(0);
   counts.set_running(0);
   for (pb::ArrayStatus& array : *status.mutable_arrays()) array.set_running(0);
+  record_absent_objects(state, job);
   record_final_digests(state, job, status.state() == "finished");
   add_job_event(state, job, "ended", kNone, final_state);
   state.log_line(fmt::format("job {} {} after {:.1f}s", id, final_state, status.elapsed_seconds()));

@@ -37,6 +37,7 @@ void describe_failed_command(const Job& job, TaskIndex task, pb::AttemptReport* 
   report->set_input_digest(digest.get_value());
   spec->clear_input_labels();
   spec->clear_output_labels();
+  spec->clear_optional_outputs();
   for (auto* list : {spec->mutable_arguments(), spec->mutable_environment(), spec->mutable_input_paths(),
                      spec->mutable_output_names()}) {
     truncate_list(list, kListBytes);
@@ -252,7 +253,7 @@ void encode_job(const Job& job, std::string* snapshot) {
   journaled.encode_job(batch.add_records()->mutable_job());
   for (TaskIndex task = 0; task < journaled.tasks.size(); ++task) {
     const TaskRow& row = journaled.tasks[task];
-    if (row.state == TaskState::kPending && row.attempt_count == 0) continue;
+    if (row.state == TaskState::kPending && row.attempt_count == 0 && !row.is_skipped()) continue;
     pb::TaskRecord* record = batch.add_records()->mutable_task();
     encode_task_row(journaled.id, task, row, record);
     if (!journaled.objects.empty()) {

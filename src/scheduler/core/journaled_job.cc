@@ -92,8 +92,8 @@ void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
   record->add_output_checksums(row.checksum.high);
   record->add_output_times_ns(row.modified_at_ns);
   record->add_output_attempts(row.attempt);
-  record->add_output_flags((row.is_exported ? 8 : 0) | static_cast<uint32_t>(row.delivery) << 1 |
-                           (row.is_directory ? 1 : 0));
+  record->add_output_flags((row.is_absent ? 16 : 0) | (row.is_exported ? 8 : 0) |
+                           static_cast<uint32_t>(row.delivery) << 1 | (row.is_directory ? 1 : 0));
 }
 
 bool JournaledJob::apply_task(const pb::TaskRecord& record) {
@@ -132,7 +132,8 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
         .attempt = record.output_attempts(index),
         .is_directory = (record.output_flags(index) & 1) != 0,
         .delivery = static_cast<Delivery>(record.output_flags(index) >> 1 & 3),
-        .is_exported = (record.output_flags(index) & 8) != 0};
+        .is_exported = (record.output_flags(index) & 8) != 0,
+        .is_absent = (record.output_flags(index) & 16) != 0};
   }
   return true;
 }
@@ -174,6 +175,7 @@ void JournaledJob::release_graph() {
   success_reports = {};
   totals.clear_task_digests();
   totals.clear_log_digests();
+  totals.clear_absent_objects();
   totals.clear_result_hashes();
   totals.clear_equivalent_result_hashes();
   totals = pb::JobTotals(totals);  // Frees their capacity.

@@ -32,6 +32,9 @@ enum class TaskState : uint8_t {
 };
 enum class Delivery : uint8_t { kPending = 0, kDelivered = 1, kAbandoned = 2 };
 
+// The `committed_attempt` of a skipped task. A skip is no attempt, so `attempt_count` does not include it.
+inline constexpr uint32_t kSkipAttempt = UINT32_MAX;
+
 // An open task holds a reference on each of its inputs.
 inline bool is_open(TaskState state) { return state < TaskState::kDone; }
 
@@ -60,6 +63,8 @@ struct TaskRow {
 
   // Whether consumers may have seen the outputs.
   bool has_committed() const { return committed_attempt != 0 && state != TaskState::kSaving; }
+  // Whether its last commit was made without a worker, because of absent inputs. A rollback may have reopened it.
+  bool is_skipped() const { return committed_attempt == kSkipAttempt; }
   // Whether it was open when its job became held.
   bool is_cancelled() const { return state == TaskState::kFailed && is_revoked; }
   // Whether a job that takes over from this one runs it again.
@@ -76,9 +81,19 @@ struct ObjectRow {
   bool is_directory = false;
   Delivery delivery = Delivery::kPending;
   bool is_exported = false;  // Its path below the job's results URL has these bytes.
+  bool is_absent = false;
 
-  ObjectContent get_content() const { return {size_bytes, checksum, is_directory, modified_at_ns}; }
+  ObjectContent get_content() const { return {size_bytes, checksum, is_directory, modified_at_ns, is_absent}; }
 };
+
+inline ObjectRow make_object_row(const ObjectContent& content, uint32_t attempt) {
+  return {.size_bytes = content.size_bytes,
+          .checksum = content.checksum,
+          .modified_at_ns = content.modified_at_ns,
+          .attempt = attempt,
+          .is_directory = content.is_directory,
+          .is_absent = content.is_absent};
+}
 
 using ObjectRows = CopyOnWriteArray<ObjectRow>;
 

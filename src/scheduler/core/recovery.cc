@@ -64,7 +64,7 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
     return;
   }
   if (entry.present_count == 0) delete_incomplete_replicas(state, job, object);
-  if (job.is_skipped(producer) && !job.exports_results() && job.is_lost(object))
+  if (job.is_kept(producer) && !job.exports_results() && job.is_lost(object))
     return reopen_lost_upload(state, job, object);
   // Only a silent worker's loss, not its silence, may fail a task or discard one that cannot rerun.
   const bool is_speculative = job.silent_replica_count > 0 && row.committed_attempt != 0 && !row.is_stale;
@@ -107,7 +107,7 @@ bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry)
 bool has_trusted_holders(const State& state, const Job& job, TaskIndex task,
                          absl::FunctionRef<bool(const WorkerHealth&)> is_trusted) {
   return std::ranges::all_of(job.get_outputs(task), [&](ObjectIndex output) {
-    return job.objects[output].reference_count == 0 || job.has_stored_copy(output) ||
+    return job.objects[output].reference_count == 0 || job.has_stored_copy(output) || job.is_absent(output) ||
            std::ranges::any_of(job.objects[output].holders, [&](WorkerIndex index) {
              const WorkerEntry& holder = state.get_worker(index);
              return state.is_responsive(holder) && holder.has_present_replica(job.get_key(output)) &&
@@ -160,7 +160,7 @@ void process_object_worklists(State& state) {
 }
 
 void review_inputs(State& state, const Job& job, TaskIndex task) {
-  for (const ObjectIndex input : job.get_inputs(task)) {
+  for (const ObjectIndex input : job.get_dependencies(task)) {
     if (!job.objects[input].is_available) state.worklists.lost_objects.push_back(job.get_key(input));
   }
 }

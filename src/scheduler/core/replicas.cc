@@ -175,7 +175,7 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
       return job.tasks[producer].is_ready && job.can_rerun(producer) &&
              !worker.input_user_counts.contains(job.get_key(object));
     case DeleteReason::kSuperseded:
-      return row.state == TaskState::kAssigned && !row.is_revoked;
+      return row.state == TaskState::kAssigned ? !row.is_revoked : row.is_stale && job.tasks[producer].is_undecided;
     case DeleteReason::kUnsaved:
       return row.state == TaskState::kSaving && !job.is_upload(producer);
   }

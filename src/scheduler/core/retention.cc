@@ -73,7 +73,8 @@ bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
   const TaskRow& row = job.get_row(producer);
   // The outputs of a task that is saving are about to count as committed.
   const bool is_valid = row.has_committed() || row.state == TaskState::kSaving || job.is_upload(producer);
-  if (get_hold_duration_ms(job) == 0 || !is_valid || row.is_stale || row.is_partial) return false;
+  if (get_hold_duration_ms(job) == 0 || !is_valid || row.is_stale || row.is_partial || job.is_absent(object))
+    return false;
   const auto may_run_again = [&](TaskIndex consumer) {
     return job.get_row(consumer).is_unsuccessful() ||
            (!job.can_recompute(object) && job.can_rerun(consumer) &&
@@ -85,13 +86,14 @@ bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
 
 bool is_retained(const Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
-  return !is_replaced_by_rerun(job, object) &&
+  return !is_replaced_by_rerun(job, object) && !job.is_absent(object) &&
          (entry.reference_count > 0 || (entry.hold_count > 0 && !job.can_recompute(object)) ||
           is_kept_for_takeover(job, object));
 }
 
 bool requires_protection(const Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
+  if (job.is_absent(object)) return false;
   if (job.can_recompute(object))
     return job.totals.mirrors_outputs() && entry.reference_count > 0 && !is_replaced_by_rerun(job, object);
   // The client that takes a held job over has the original of an upload.

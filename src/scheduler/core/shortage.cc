@@ -92,10 +92,10 @@ std::string describe_shortage(const State& state, const Job& job) {
           ? fmt::format("task {} needs {} for its inputs and {}{} for its outputs", name,
                         format_size(count_input_bytes(job, task)), hint_bytes > min_bytes ? "" : "more than ",
                         format_size(std::max(hint_bytes, min_bytes)))
-      : job.is_skipped(task) ? fmt::format("the upload of {}, which --resume kept, finds no space", name)
-      : job.is_upload(task)  ? fmt::format("the upload of {} needs {}", name, format_size(output_bytes))
-                             : fmt::format("the outputs of {} cannot be recomputed and need two copies of {}", name,
-                                           format_size(output_bytes));
+      : job.is_kept(task)   ? fmt::format("the upload of {}, which --resume kept, finds no space", name)
+      : job.is_upload(task) ? fmt::format("the upload of {} needs {}", name, format_size(output_bytes))
+                            : fmt::format("the outputs of {} cannot be recomputed and need two copies of {}", name,
+                                          format_size(output_bytes));
   const DiskTotals disks = sum_disks(state);
   // The totals mislead if most of the pool cannot take second copies.
   const auto copy_capacity_bytes = static_cast<uint64_t>(state.protection.capacity_bytes);

@@ -24,7 +24,7 @@ constexpr size_t kMaxWorkerCount = 4;
 
 bool has_unprocessed_objects(const State& state) {
   return state.may_have_unprocessed_loss() || !state.worklists.released_objects.empty() ||
-         !state.worklists.underreplicated_objects.empty();
+         !state.worklists.underreplicated_objects.empty() || !state.worklists.undecided_tasks.empty();
 }
 
 // Whether the downloads that the search has started for `job` on `worker` have ended. Beside running jobs, it cannot

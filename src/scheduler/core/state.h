@@ -28,6 +28,7 @@ namespace handoff {
 struct Worklists {
   std::deque<Key> lost_objects;               // May be needed and have no replica.
   std::deque<Key> released_objects;           // May have replicas to delete, or a rerun to cancel.
+  std::deque<Key> undecided_tasks;            // Have all their inputs, of which some may be absent.
   std::deque<Key> finished_components;        // May be able to release their holds.
   std::deque<Key> underreplicated_objects;    // May lack a durable copy.
   absl::btree_set<WorkerIndex> copy_sources;  // May be able to start their WorkerEntry::waiting_copies.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/units.h"
+#include "job/digest_keys.h"
 #include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
@@ -71,10 +72,12 @@ class SourceFinder {
       if (entry == held_tasks.end() || job_.is_upload(task) || job_.graph->is_outdated_in_held_job(task)) continue;
       const TaskIndex source = entry->second;
       const uint64_t expected_digest = job_.graph->get_expected_digest(task);
+      const auto compute_digest =
+          must_reproduce_only_presence(*job_.graph, task) ? compute_presence_digest : compute_committed_digest;
       // Equal fingerprints imply equal declared outputs. The logs follow those, and only kept ones can be adopted.
       if (can_adopt_rerun_mode(job_.graph->get_settings(task).rerun, held_job_.graph->get_settings(source).rerun) &&
           job_.graph->get_output_count(task) <= held_job_.graph->get_output_count(source) &&
-          (expected_digest == 0 || expected_digest == compute_committed_digest(held_job_, source))) {
+          (expected_digest == 0 || expected_digest == compute_digest(held_job_, source))) {
         sources_[task] = source;
       }
     }
@@ -84,7 +87,7 @@ class SourceFinder {
   // both jobs. A rerun of such a task keeps the delivered results, so their bytes may differ from the held job's.
   bool is_equivalent_result(ObjectIndex input, ObjectIndex held_input) const {
     const TaskIndex producer = job_.graph->get_producer(input);
-    return job_.is_skipped(producer) &&
+    return job_.is_kept(producer) && job_.is_absent(input) == held_job_.is_absent(held_input) &&
            static_cast<RerunMode>(job_.graph->get_data().get_template(producer).rerun) == RerunMode::kEquivalent &&
            held_job_.graph->get_settings(held_job_.graph->get_producer(held_input)).rerun == RerunMode::kEquivalent &&
            held_job_.get_object_row(held_input).delivery == Delivery::kDelivered;
@@ -157,8 +160,8 @@ class SourceFinder {
 
   // Whether the held job has rejected a rerun of `task` for its bytes, and the new job would do so again.
   bool is_unreproducible(TaskIndex task) const {
-    return job_.graph->get_settings(task).rerun == RerunMode::kConsistent &&
-           std::ranges::count(held_job_.totals.unreproduced_fingerprints(), job_.graph->get_fingerprint(task)) > 0;
+    const std::optional<uint64_t> key = find_digest_key(*job_.graph, task);
+    return key && job_.can_rerun(task) && std::ranges::count(held_job_.totals.unreproduced_fingerprints(), *key) > 0;
   }
 
   // A task runs anew if its outputs would take space that earlier tasks or other jobs need. The held job's outputs were
@@ -227,18 +230,20 @@ void raise_modification_times(const Job& job, TaskIndex task, const Job& held_jo
     if (time_ns > held_job.get_object_row(held_job.graph->get_inputs(source)[index]).modified_at_ns)
       touched_at_ns = std::max(touched_at_ns, time_ns);
   }
-  if (touched_at_ns == 0 || outputs.empty()) return;
-  const int64_t oldest_ns = std::ranges::min(outputs, {}, &ObjectRow::modified_at_ns).modified_at_ns;
-  for (ObjectRow& output : outputs)
+  auto present_outputs = outputs | std::views::filter(std::not_fn(&ObjectRow::is_absent));
+  if (touched_at_ns == 0 || present_outputs.empty()) return;
+  const int64_t oldest_ns = std::ranges::min(present_outputs, {}, &ObjectRow::modified_at_ns).modified_at_ns;
+  for (ObjectRow& output : present_outputs)
     output.modified_at_ns += std::max<int64_t>(0, touched_at_ns + kOutputTimeStepNs - oldest_ns);
 }
 
 void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, TaskIndex source) {
+  const uint32_t attempt = held_job.get_row(source).is_skipped() ? kSkipAttempt : kAdoptedAttempt;
   std::vector<ObjectRow> outputs = copy_output_rows(held_job, source);
   outputs.resize(job.graph->get_output_count(task));
   std::vector<uint64_t> sizes;
   for (ObjectRow& output : outputs) {
-    output.attempt = kAdoptedAttempt;
+    output.attempt = attempt;
     output.delivery = Delivery::kPending;
     output.is_exported = false;
     sizes.push_back(output.size_bytes);
@@ -246,11 +251,11 @@ void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, T
   raise_modification_times(job, task, held_job, source, outputs);
   limit_modification_times(outputs, job.graph->get_output_time_limit_ns(task));
   const TaskRow& held_row = held_job.get_row(source);
-  learn_sizes(state, job, task, sizes, 0);
+  if (!held_row.is_skipped()) learn_sizes(state, job, task, sizes, 0);
   book_sandbox_inputs(state, job, task, outputs);
   update_task(state, job, task,
-              {.attempt_count = kAdoptedAttempt,
-               .committed_attempt = kAdoptedAttempt,
+              {.attempt_count = held_row.is_skipped() ? 0 : kAdoptedAttempt,
+               .committed_attempt = attempt,
                .worker = held_row.worker,
                .run_time_ms = held_row.run_time_ms,
                .state = TaskState::kDone,
@@ -262,7 +267,7 @@ void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, T
   for (const ObjectIndex output : job.get_outputs(task)) {
     if (is_delivered && job.graph->is_result(output)) {
       set_delivery(state, job, output, Delivery::kDelivered);
-      if (job.exports_results()) mark_exported(state, job, output);
+      if (job.exports_results() && !job.is_absent(output)) mark_exported(state, job, output);
     }
     if (job.objects[output].reference_count > 0) state.worklists.lost_objects.push_back(job.get_key(output));
   }
@@ -385,7 +390,8 @@ HeldCopyWait check_held_copies(const State& state, const Job& job) {
 void take_over_job(State& state, Job& job, const Job& held_job) {
   const std::vector<TaskIndex> sources = SourceFinder(state, job, held_job).find_sources();
   const absl::btree_map<ObjectIndex, ObjectIndex> objects = map_objects(job, held_job, sources);
-  const size_t task_count = sources.size() - std::ranges::count(sources, kNone);
+  const size_t task_count = std::ranges::count_if(
+      sources, [&](TaskIndex source) { return source != kNone && !held_job.get_row(source).is_skipped(); });
   commit_record(state, [&](pb::JournalRecord& record) {
     pb::TakeoverRecord& takeover = *record.mutable_takeover();
     takeover.set_job(job.get_id());

@@ -3,6 +3,7 @@
 #include "scheduler/core/booking.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/missing_objects.h"
+#include "scheduler/core/skips.h"
 #include "scheduler/core/transitions.h"
 
 namespace handoff {
@@ -40,13 +41,14 @@ void update_collectable(State& state, Job& job, ObjectIndex object) {
   state.worklists.changed_jobs.insert(job.get_id());
 }
 
-bool refresh_readiness(Job& job, TaskIndex task) {
+bool refresh_readiness(State& state, Job& job, TaskIndex task) {
   Task& entry = job.tasks[task];
   // Once per task and not per omitted input, which would take quadratic time for a large gather.
   if (entry.missing_input_count == 0 && std::exchange(entry.has_new_omission, false)) reduce_inputs(job, task);
-  const bool is_ready = entry.missing_input_count == 0 && !entry.is_delayed &&
-                        job.get_row(task).state == TaskState::kPending && !job.is_stopped && !job.awaits_holders &&
-                        !job.is_deferred_rerun(task) && !job.is_waiting_for_protection(task);
+  const bool has_inputs = has_available_inputs(job, task);
+  if (has_inputs && entry.is_undecided) state.worklists.undecided_tasks.push_back(job.get_key(task));
+  const bool is_ready = has_inputs && !entry.is_undecided && !job.awaits_holders && !job.is_deferred_rerun(task) &&
+                        !job.is_waiting_for_protection(task);
   if (std::exchange(entry.is_ready, is_ready) == is_ready) return false;
   job.ready_task_count += is_ready ? 1 : -1;
   return true;
@@ -83,7 +85,7 @@ void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std
   if (previous.state == TaskState::kSaving) state.saving_tasks.erase(job.get_key(task));
   if (row.state == TaskState::kSaving) state.saving_tasks.insert(job.get_key(task));
   if (job.lacks_check_receipt(task)) state.storage.unexported_tasks.insert(job.get_key(task));
-  refresh_readiness(job, task);
+  refresh_readiness(state, job, task);
   state.notify_change({Change::kTaskChanged, job.get_key(task)});
   if (row.has_omitted_outputs() && !previous.has_omitted_outputs()) {
     for (const ObjectIndex output : job.get_outputs(task)) omit_object(state, job, output);
@@ -117,7 +119,9 @@ void set_delivery(State& state, Job& job, ObjectIndex object, Delivery delivery)
     record.mutable_delivery()->set_object(object);
     record.mutable_delivery()->set_delivery(static_cast<uint32_t>(delivery));
   });
-  job.counts.delivered_result_count += (delivery == Delivery::kDelivered) - (previous == Delivery::kDelivered);
+  const int delivered_change = (delivery == Delivery::kDelivered) - (previous == Delivery::kDelivered);
+  job.counts.delivered_result_count += delivered_change;
+  if (job.is_absent(object)) job.counts.absent_result_count += delivered_change;
   if (previous == Delivery::kPending || delivery == Delivery::kPending) {
     const bool is_pending = delivery == Delivery::kPending;
     job.counts.pending_result_count += is_pending ? 1 : -1;
@@ -135,18 +139,25 @@ void update_availability(State& state, Job& job, ObjectIndex object) {
     end_missing_wait(state, job, object);
   if (std::exchange(entry.is_available, is_available) == is_available) return;
   if (job.graph->is_result(object)) update_collectable(state, job, object);
-  if (is_available) {
+  if (is_available && !job.is_absent(object)) {
     end_missing_wait(state, job, object);
     state.notify_change({Change::kObjectAvailable, job.get_key(object)});
   }
   for (const TaskIndex consumer : job.graph->get_consumers(object)) {
     job.tasks[consumer].missing_input_count += is_available ? -1 : 1;
+    if (is_available && job.graph->has_optional_outputs()) record_available_input(job, consumer, object);
     update_readiness(state, job, consumer);
   }
 }
 
+bool has_available_inputs(const Job& job, TaskIndex task) {
+  const Task& entry = job.tasks[task];
+  return entry.missing_input_count == 0 && !entry.is_delayed && job.get_row(task).state == TaskState::kPending &&
+         !job.is_stopped;
+}
+
 void update_readiness(State& state, Job& job, TaskIndex task) {
-  if (refresh_readiness(job, task)) state.notify_change({Change::kTaskChanged, job.get_key(task)});
+  if (refresh_readiness(state, job, task)) state.notify_change({Change::kTaskChanged, job.get_key(task)});
 }
 
 void release_holds(State& state, Job& job, uint32_t component) {

@@ -17,6 +17,8 @@ void set_delivery(State& state, Job& job, ObjectIndex object, Delivery delivery)
 // Call after a change of the object's present_count or of its producer's has_stale_ancestor.
 void update_availability(State& state, Job& job, ObjectIndex object);
 void update_readiness(State& state, Job& job, TaskIndex task);
+// Whether `task` is pending in a job that goes on, is not delayed, and has each input that is not omitted.
+bool has_available_inputs(const Job& job, TaskIndex task);
 
 // Releases the holds of the component's tasks if none of them can rerun any more. Requeues a large component.
 void release_holds(State& state, Job& job, uint32_t component);

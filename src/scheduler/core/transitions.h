@@ -10,7 +10,7 @@ namespace handoff {
 
 inline constexpr std::pair<TaskState, TaskState> kTaskTransitions[] = {
     {TaskState::kPending, TaskState::kAssigned},  // An attempt is sent to a worker.
-    {TaskState::kPending, TaskState::kDone},      // A rerun is no longer needed, or the task is adopted.
+    {TaskState::kPending, TaskState::kDone},      // It is skipped or adopted, or its rerun is no longer needed.
     {TaskState::kPending, TaskState::kFailed},    // An input cannot be made, or the task fits on no disk.
     {TaskState::kAssigned, TaskState::kPending},  // The attempt failed, was retracted or revoked, or was lost.
     {TaskState::kAssigned, TaskState::kSaving},   // It committed outputs that are unsynced or irreplaceable.

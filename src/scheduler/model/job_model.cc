@@ -25,7 +25,7 @@ JobModel::JobModel(const Job& job)
   next_sample_count_ = job.graph->get_uploads().size() > 1 ? 0 : 2;
   if (job.counts.attempt_count == 0) return;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
-    if (job.get_row(task).has_committed() && !job.is_upload(task))
+    if (job.get_row(task).has_committed() && !job.is_upload(task) && !job.get_row(task).is_skipped())
       add_sample(task, job.get_row(task).run_time_ms / 1e3);
   }
 }

@@ -172,7 +172,7 @@ FetchRequest& request_fetch(PolicyState& state, const Job& job, ObjectIndex obje
 
 void request_prefetches(PolicyState& state, const JobState& job, TaskIndex task) {
   const auto inputs = job.job.get_inputs(task);
-  if (job.job.tasks[task].missing_input_count == inputs.size()) return;
+  if (job.job.tasks[task].missing_input_count == inputs.size() || job.job.tasks[task].may_be_skipped) return;
   const WorkerEntry& home = state.core.get_worker(job.tasks[task].home);
   state.commands.count_lookups(inputs.size());
   for (const ObjectIndex input : inputs) {

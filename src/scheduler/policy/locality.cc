@@ -145,7 +145,8 @@ void handle_available_object(PolicyState& state, JobState& job, ObjectIndex obje
       return entry.home != holder && state.get_home(job, task) != kNone &&
              !state.core.get_worker(entry.home).has_present_replica(job.job.get_key(object));
     };
-    if (!needs_prefetch() || job.job.tasks[task].is_ready || job.job.get_row(task).state != TaskState::kPending)
+    if (!needs_prefetch() || job.job.tasks[task].is_ready || job.job.tasks[task].may_be_skipped ||
+        job.job.get_row(task).state != TaskState::kPending)
       continue;
     // At powers of four, so that the time stays near linear in the inputs.
     ++entry.prefetch_count;
