@@ -43,6 +43,7 @@ describes the present.
 | [early-spills](early-spills.md) | Keeping the CPUs busy in a job that exceeds the disks |
 | [imports](imports.md) | Inputs from URLs as tasks, how far they run ahead, and writes that land late |
 | [rollback](rollback.md) | Reruns that change bytes |
+| [absent-outputs](absent-outputs.md) | Scatters and gates that tasks decide, in a static graph |
 | [heartbeats](heartbeats.md) | Keeping leases while the scheduler is saturated |
 
 ## Workers

@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 from example_runner import copy_example
-from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, reserve_port, run_handoff
+from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, read_tree, reserve_port, run_handoff
 
 
 def read_code_blocks(page, language):
@@ -83,7 +83,7 @@ def test_readme_job_merges_the_reads_of_both_lanes(tmp_path):
 def test_translated_pipeline_calls_both_samples(tmp_path):
     page = "docs/nextflow-and-snakemake.md"
     directory = copy_example(REPOSITORY / "examples/somatic_calling", tmp_path / "example")
-    (directory / "job.toml").write_text(*read_code_blocks(page, "toml"))
+    (directory / "job.toml").write_text(read_code_blocks(page, "toml")[0])
     lanes = [("P1-primary", "L001"), ("P1-primary", "L002"), ("P1-blood", "L001")]
     rows = [f"{sample},{lane},data/{sample}_{lane}_1.fq.gz\n" for sample, lane in lanes]
     (directory / "samples.csv").write_text("sample,lane,fastq\n" + "".join(rows))
@@ -92,6 +92,31 @@ def test_translated_pipeline_calls_both_samples(tmp_path):
     header, *variants = re.findall(r"^(?!##).+", (directory / "results/call/cohort.vcf").read_text(), re.MULTILINE)
     assert header.split()[9:] == ["P1-blood", "P1-primary"]
     assert variants
+
+
+def test_translated_checkpoint_and_branch(tmp_path):
+    (tmp_path / "samples.csv").write_text("sample\nS1\nS2\n")
+    (tmp_path / "reads").mkdir()
+    (tmp_path / "reads/S1.txt").write_text("read\n" * 250)
+    (tmp_path / "reads/S2.txt").write_text("read\n" * 30)
+    for job in read_code_blocks("docs/nextflow-and-snakemake.md", "toml"):
+        if "optional_outputs" in job:
+            (tmp_path / "job.toml").write_text(job)
+            run_handoff("run", tmp_path / "job.toml", "--results", tmp_path / "out", "--local", 1)
+    assert read_tree(tmp_path / "out") == {
+        "gather/S1/counts": "100\n100\n50\n",
+        "gather/S2/counts": "30\n",
+        "report/report": "called S1\nimputed S2\n",
+    }
+
+
+def test_optional_outputs_page(tmp_path):
+    page = "docs/optional-outputs.md"
+    (tmp_path / "job.toml").write_text(*read_code_blocks(page, "toml"))
+    (script,) = read_code_blocks(page, "sh")
+    assert script.strip().split("Exits with 0: ")[1] in run_script(script, tmp_path)
+    line_counts = {path: text.count("\n") for path, text in read_tree(tmp_path / "out").items()}
+    assert line_counts == {"merge/20/bam": 20, "merge/30/bam": 30}
 
 
 def list_anchors(page):

@@ -1,0 +1,33 @@
+# Scatters and gates that tasks decide
+
+## Problem
+
+A pipeline splits a sample by its read count, or drops it after a quality check. The graph is fixed at the submit, because
+reference counts, fingerprints and admission all need every consumer of an output.
+
+## Options
+
+The figures in this table were made on prototypes of 0.5.0.
+
+| Option | Result |
+|---|---|
+| Append segments to a running job | About 1,700 lines, and 0.25 s of the event loop per extension at 200,000 tasks. A client has to stay attached |
+| One job per round, through `hold_on_failure` | Each round is a barrier for all samples, and held outputs can be evicted |
+| **An upper bound for each width, and absence as a value** | Chosen. Resume, takeover and failover need no new concept |
+
+## Decisions
+
+- **An absent output is a committed object without a replica.** So rollback, holds and digests compare it like any other content.
+- **A skip is decided from a worklist**, once all inputs are available. Deciding at the first absent input would be earlier, but a producer that fails
+  afterwards would leave a skipped task where a failed one belongs. The worklist also bounds the work of one turn, when one gate skips thousands of tasks.
+- **The graph stores the entries of `inputs` separately**, as skip conditions. The input list is sorted and has no duplicates, and two entries may match
+  the same output, so it cannot say which entry is empty. Only entries whose outputs may all be absent are stored, and only those enter the fingerprint.
+- **`rerun = "equivalent"` covers bytes, not presence.** A rerun with another set of outputs rolls back the consumers of every output that is or was present. That includes
+  outputs with unchanged bytes, whose consumers may have read those of a still earlier attempt. For a resume, a second digest covers only presence.
+- **The skip of a task with `rerun = "never"` is final.** Its consumers have seen the absence, just as they would have seen its bytes.
+- **An ended job keeps one bit per object**, because its object rows are dropped and `explain` still has to name the absent output.
+
+## What the tests found
+
+The core allowed the deletion of superseded replicas only while an attempt of their producer was assigned. A task that had run and is skipped
+after a rollback has no attempt, so the check aborted in 3 of the first 200 seeds with holds and exports. The first 600 seeds without them had not reached that case.
