@@ -65,6 +65,7 @@ def test_job_waits_for_the_space_of_a_job_that_needs_another_worker(start_cluste
     cluster.wait_for_task(first_id, "make", "finished")
     second_id = cluster.submit([make_task("make", 30), make_task("count", 0, ["make/o"])])
     wait_until(lambda: any("other jobs hold" in note for note in cluster.get_status(second_id).get("notes", [])))
+    wait_until(lambda: any("(most of all job 1)" in note for note in cluster.get_status(second_id).get("notes", [])))
     time.sleep(5)
     assert cluster.get_status(second_id)["attempt_count"] == 0
     cluster.start_worker("--disk-limit", "50MB", "--resource", "gpu=1")

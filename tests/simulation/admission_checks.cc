@@ -250,8 +250,10 @@ void PromiseChecker::observe_refused_submit(uint32_t job_index, TimeUs request_t
 void PromiseChecker::observe_space_wait(JobId id) {
   JobHistory& job = get_job(id);
   const std::string fit = describe_fit(job);
-  // Minimal disks have the space for the peak even after a loss, but not for another job or for what a hold keeps.
-  const bool has_other_bytes = world_.scenario.jobs.size() > 1 || count_kept_bytes(job) > 0;
+  // Minimal disks have the space for the peak, but not for another job, for what a hold keeps, or for reruns beside the
+  // outputs of later tasks. describe_fit then computes what remains.
+  const bool has_other_bytes =
+      world_.scenario.jobs.size() > 1 || count_kept_bytes(job) > 0 || replicas_.count_affected_workers() > 0;
   const bool may_lack_space = job.scenario.may_exceed_disks && (!job.scenario.has_minimal_disks || has_other_bytes);
   SIMULATION_EXPECT(may_lack_space && fit.empty(), "admission: job={} waits for space without end. {}", id, fit);
   job.awaits_larger_disks = true;

@@ -91,6 +91,9 @@ uint64_t DiskDemand::compute_peak_bytes(const std::vector<bool>& is_remaining, s
     const size_t first_step = steps[graph_.get_producer(object)];
     const bool has_copy = is_stored[object] && last_step > 0;
     if (has_copy) add_interval(0, last_step, object);
+    // A task with rerun=never that waits for its second copies keeps its results, and no collector may take them yet.
+    if (!has_copy && is_stored[object] && is_irreplaceable(object) && first_step > 0)
+      add_interval(0, first_step - 1, object);
     // A rerun writes a stored output again, beside the old one.
     if (first_step > 0) add_interval(first_step, has_copy ? first_step : std::max(first_step, last_step), object);
   }

@@ -136,7 +136,10 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   const uint64_t worker_id = record.worker_id();
   session_epochs_[worker_id] = record.session_epoch();
   absent_workers_.erase(worker_id);
-  if (record.is_absent() || record.may_have_replicas())
+  // Only a takeover waits for a worker that has crashed.
+  const bool has_takeover = std::ranges::any_of(
+      world_.scenario.jobs, [](const JobScenario& job) { return job.predecessor_index.has_value(); });
+  if (record.is_absent() || (has_takeover && record.may_have_replicas()))
     absent_workers_[worker_id] = world_.get_worker(record.name() + ":1").index;
   if (!std::exchange(is_live_[worker_id], record.is_live()) || record.is_live()) return;
   replicas_.record_loss(worker_id);

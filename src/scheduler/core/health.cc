@@ -21,9 +21,6 @@ TimeUs get_exclusion_duration(const State& state, uint32_t previous_count) {
   return state.options.lease_us * 3 / 2 << std::min(previous_count, 8U);
 }
 
-// Failures that are further apart belong to different faults.
-TimeUs get_max_streak_gap(const State& state) { return 6 * state.options.lease_us + 2 * kSilenceTimeoutUs; }
-
 void exclude_worker(State& state, WorkerEntry& worker, Exclusion exclusion, TimeUs duration_us,
                     std::string_view reason) {
   state.log_line(
@@ -51,7 +48,6 @@ void record_reachability(State& state, const WorkerEntry& worker, bool is_unreac
 // Treats the worker's replicas and attempts as lost while it stays connected, so that job ends still reach it.
 void exclude_source(State& state, WorkerEntry& worker) {
   WorkerHealth& health = worker.health;
-  if (health.unreachable_count == 0) health.first_excluded_at = state.now;
   exclude_worker(state, worker, Exclusion::kUnreachable, get_exclusion_duration(state, health.unreachable_count),
                  fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
   for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
@@ -63,7 +59,6 @@ void exclude_source(State& state, WorkerEntry& worker) {
 // Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
 void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source) {
   WorkerHealth& health = worker.health;
-  if (health.download_exclusion_count == 0) health.first_excluded_at = state.now;
   exclude_worker(
       state, worker, Exclusion::kFailingDownloads, get_exclusion_duration(state, health.download_exclusion_count++),
       fmt::format("its downloads from worker {} at {} keep failing", source.get_name(), source.data_address));
@@ -134,7 +129,7 @@ void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason) 
 void record_disk_error(State& state, WorkerEntry& worker, TimeUs started_at) {
   // Measured at the download's start, so that retries which are slow to fail still count as one fault.
   if (started_at >= worker.health.disk_errors_expire_at) worker.health.disk_error_count = 0;
-  if (worker.health.disk_error_count++ == 0) worker.health.first_excluded_at = state.now;
+  ++worker.health.disk_error_count;
   // Longer than any suspension, so that the retries of a copy renew it while the disk fails.
   worker.health.disk_errors_expire_at = state.now + 4 * state.options.lease_us;
   suspend_worker(state, worker, "a download failed on its disk");
@@ -189,11 +184,7 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
   period.count = 0;
   // If both ends work with other peers, only the path between them is broken, and relays bypass it.
   if (source.health.last_served_at > period.first_at && destination.health.last_received_at > period.first_at) return;
-  const bool is_receiver_suspected = should_suspect_receiver(state, destination, source, cause);
-  // The counts of exclusions, and so first_excluded_at, outlast a repair until the next successful transfer.
-  WorkerHealth& health = (is_receiver_suspected ? destination : source).health;
-  if (period.first_at - health.excluded_until > get_max_streak_gap(state)) health.fault_recurred_at = state.now;
-  if (is_receiver_suspected) return exclude_receiver(state, destination, source);
+  if (should_suspect_receiver(state, destination, source, cause)) return exclude_receiver(state, destination, source);
   exclude_source(state, source);
 }
 
@@ -214,9 +205,7 @@ void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry
 
 void restore_health(State& state) {
   for (const auto& worker : state.workers) {
-    if (!worker->record.was_unreachable()) continue;
-    worker->health.unreachable_count = 1;
-    worker->health.first_excluded_at = state.now;
+    if (worker->record.was_unreachable()) worker->health.unreachable_count = 1;
   }
 }
 
@@ -240,7 +229,8 @@ TimeUs extend_failure_streak(const State& state, FailureStreak& streak) {
 }
 
 bool is_streak_active(const State& state, const FailureStreak& streak) {
-  return streak.last_at != 0 && state.now - streak.last_at <= get_max_streak_gap(state);
+  // Failures that are further apart belong to different faults.
+  return streak.last_at != 0 && state.now - streak.last_at <= 6 * state.options.lease_us + 2 * kSilenceTimeoutUs;
 }
 
 void forget_transfer_failures(WorkerEntry& worker) {

@@ -323,11 +323,17 @@ bool exceeds_every_disk(const State& state, const Job& job, TaskIndex task) {
 
 std::string describe_space_wait(const State& state, const Job& job) {
   std::string note = "waiting for disk space";
-  if (const int64_t other_bytes = state.admission.held_bytes - job.booking.held_bytes; other_bytes > 0)
+  const int64_t other_bytes = state.admission.held_bytes - job.booking.held_bytes;
+  if (other_bytes > 0)
     note += fmt::format(", of which other jobs hold {}", format_size(static_cast<uint64_t>(other_bytes)));
   // The linear scans are spared while the job merely waits for its turn.
   if (job.stall.exhausted_at != 0) {
     const DiskTotals disks = sum_disks(state);
+    if (other_bytes > 0) {
+      const auto get_other_bytes = [&](const Job* other) { return other == &job ? 0 : other->booking.held_bytes; };
+      note +=
+          fmt::format(" (most of all job {})", std::ranges::max(state.list_live_jobs(), {}, get_other_bytes)->get_id());
+    }
     if (must_keep_outputs(state, job)) {
       note += ", to keep its outputs with rerun=never";
     } else if (has_seen_larger_disks(state, job, disks)) {
