@@ -1,6 +1,6 @@
 # A rollback makes a job that fits fail for space (open)
 
-- **Found by:** The simulator, with seed 1950021432 of `--hold` (`simulated_rollback_fails_job_that_fits`). A model examined it.
+- **Found by:** The simulator, with seed 1950021432 of `--hold`. A model examined it. That seed now has another history, but admission still books no rollback.
 - **Symptom:** Without a fault, a job that has taken over a held job fails for space on one disk of 3.26 MB, which is exactly its peak.
 - **Cause:** The job reruns two independent tasks, t13 and t18, at the same time, which fits. But t18 writes other bytes, which rolls back
   its finished consumer t19, so 2.12 MB of its outputs stay. Beside those and 0.50 MB of t13, neither t19 (1.05 MB) nor t14, the consumer

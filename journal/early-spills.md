@@ -39,3 +39,11 @@ The last column of times also has a later version of the policy, which explains 
 | Evict until a fifth or three fifths are free | Within 7% of a third |
 
 A job just below the limit is now slower than one just above it, as `compute` on 700 and 500 MB shows. That is the price of writing nothing while the disks suffice.
+
+On real processes, four workers of one CPU ran 96 tasks of 1 s that write 0.92 GB for 24 joint tasks, with a `file://` store. The four runs ran side by side on a busy
+machine, once each, and gave the same results.
+
+| Disks | Before | Now |
+|---|---|---|
+| 120 MB | 142.5 s, 0.48 GB spilled, 8 repeated attempts | 40.0 s, 0.75 GB spilled |
+| 400 MB | 38.0 s, nothing spilled | 37.8 s, nothing spilled |

@@ -82,6 +82,18 @@ All ten are caught within 3,000 seeds at `269a22c`.
 | `takeover_drops_all_after_refusal` | 0 (`--hold`) | job=2 task=19 has is_adopted=false, but stores no output |
 | `takeover_requires_twice_the_space` | 11 (`--hold`) | job=5 adopts too few tasks: max_refused_bytes=315 and admitted_bytes=0 fit adoptable_bytes=3221217029 |
 
+### Added for protected objects
+
+All five are caught within 300 seeds at `68da9153`.
+
+| Bug | First failing seed | Report |
+|---|---|---|
+| `copies_share_a_machine` | 7 (`--policy=hostile`) | promise 3: the scheduler deletes (job=1 object=53 attempt=1) on w1, which leaves unprotected copies on the workers 0,2 |
+| `copies_share_a_zone` | 53 (`--policy=hostile`) | promise 3: the scheduler deletes (job=1 object=17 attempt=1) on w1, which leaves unprotected copies on the workers 2,0 |
+| `both_copies_ephemeral` | 125 (`--policy=hostile`) | promise 3: the scheduler deletes (job=1 object=91 attempt=1) on w3, which leaves unprotected copies on the workers 2,1 |
+| `held_never_output_evicted` | 14 (`--hold`) | promise 3: the scheduler deletes (job=2 object=30 attempt=3) on w1, which leaves unprotected copies on the workers 0 |
+| `never_commit_rolled_back` | 1 (`--policy=hostile`) | promise 3: the commit of job=1 task=18 with rerun=never is undone |
+
 ## What was missed at first
 
 | Bug | Seeds without a failure | Why | Change |
