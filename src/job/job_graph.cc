@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/populate.h"
+#include "base/preload.h"
 #include "base/status.h"
 #include "job/imports.h"
 #include "job/job_limits.h"
@@ -502,6 +503,20 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   };
   const auto objects = get_row(data_.input_offsets, data_.input_objects, task);
   const auto masks = get_row(data_.input_offsets, data_.input_masks, task);
+  // Each step from an object to the strings of its path would otherwise be a cache miss that waits for the last one.
+  const auto get_name = [&](ObjectIndex object) { return data_.get_template(producers_[object]).name; };
+  preload_in_stages(
+      objects,
+      [&](ObjectIndex object) {
+        preload_value(data_.tasks[producers_[object]]);
+        preload_value(first_outputs_[producers_[object]]);
+      },
+      [&](ObjectIndex object) {
+        preload_value(data_.get_template(producers_[object]));
+        preload_value(data_.outputs[get_output_record_index(object)]);
+      },
+      [&](ObjectIndex object) { preload_value(data_.string_offsets[get_name(object)]); },
+      [&](ObjectIndex object) { preload_value(*data_.get_string(get_name(object)).data()); });
   input_objects->Reserve(input_objects->size() + objects.size());
   spec->mutable_input_paths()->Reserve(objects.size());
   for (size_t index = 0; index < objects.size(); ++index) {

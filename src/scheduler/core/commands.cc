@@ -1,6 +1,7 @@
 #include "scheduler/core/commands.h"
 
 #include "scheduler/core/attempts.h"
+#include "scheduler/core/preloads.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/stored_copies.h"
@@ -37,6 +38,7 @@ Refusal Commands::assign_task(Key task_key, WorkerIndex worker_index) {
   WorkerEntry* worker = find_worker(worker_index);
   const TaskIndex task = get_index(task_key);
   if (job == nullptr || worker == nullptr || is_paused()) return Refusal::kInvalid;
+  preload_assignment(*job, task, *worker);
   state_.metrics.lookup_count += job->get_inputs(task).size() + job->graph->get_output_count(task) / 2;
   if (job->tasks[task].is_ready) cancel_unneeded_rerun(state_, *job, task);
   if (!job->tasks[task].is_ready || !state_.is_usable(*worker) || !worker->can_fit(job->get_demand(task)))

@@ -33,7 +33,7 @@ struct SchedulerMetrics {
 class WorkBudget {
  public:
   // Multiples of SchedulerOptions::work_budget. By default, each phase takes up to about 10 ms.
-  enum Phase : uint8_t { kDispatch = 2, kWorkerLoss = 2, kTransfers = 3, kWorklist = 3 };
+  enum Phase : uint8_t { kDispatch = 2, kWorkerLoss = 2, kTransfers = 3, kWorklist = 3, kRecovery = 8 };
 
   // `metrics` must outlive the budget.
   WorkBudget(const SchedulerMetrics& metrics, const SchedulerOptions& options, Phase phase)

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/preload.h"
+
 namespace handoff {
 
 // An array of signed values that returns the largest prefix sum of any prefix. An update takes constant time. A query
@@ -24,6 +26,8 @@ class PrefixPeakTree {
     is_dirty_[index / kBlockSize] = true;
     dirty_blocks_.push_back(index / kBlockSize);
   }
+
+  void preload_index(size_t index) const { preload_value(values_[index]); }
 
   // Returns the largest sum of the first n values for n from 0 to `end`. Requires end <= size.
   int64_t get_peak(size_t end) { return summarize_prefix(end).peak; }

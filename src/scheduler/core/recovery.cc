@@ -4,6 +4,7 @@
 
 #include "scheduler/core/journal.h"
 #include "scheduler/core/missing_objects.h"
+#include "scheduler/core/preloads.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
@@ -94,8 +95,11 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
 // Returns whether the list is empty afterwards.
 template <typename Handler>
 bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry) {
+  size_t entry_count = 0;
   for (const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorklist);
        !list.empty() && !budget.is_spent(); ++state.metrics.lookup_count) {
+    if (&list != &state.worklists.finished_components && entry_count++ % kPreloadBatchSize == 0)
+      preload_listed_objects(state, list);
     const Key key = list.front();
     list.pop_front();
     if (Job* job = state.find_live_job(get_job_id(key))) handle_entry(state, *job, get_index(key));

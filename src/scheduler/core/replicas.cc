@@ -99,6 +99,7 @@ void interrupt_children(State& state, const Job& job, ObjectIndex object, const 
   const Key key = job.get_key(object);
   for (const WorkerIndex holder : job.objects[object].holders) {
     if (source.replicas.at(key).upload_count == 0) return;
+    ++state.metrics.lookup_count;
     const Download* download = state.get_worker(holder).find_download(key);
     if (download != nullptr && download->source == source.index)
       interrupt_download(state, state.get_worker(holder), key);

@@ -107,7 +107,8 @@ double ClusterModel::get_link_rate(WorkerIndex worker) const {
   if (factor > 1) return link_rate_ * std::clamp(factor * factor / kNoiseFactor / kNoiseFactor, 1.0, factor);
   // At first the typical rate is only a guess, and being slower than that means nothing.
   const double significance = kNoiseFactor * get_throughput(worker) / std::min(link_rate_, max_throughput_);
-  return link_rate_ * std::clamp(std::pow(significance, 6), factor, 1.0);
+  const double cube = significance * significance * significance;
+  return link_rate_ * std::clamp(cube * cube, factor, 1.0);
 }
 
 // The posterior mean under a normal prior. So the run times of a class that varies widely say little about a worker.

@@ -1,6 +1,7 @@
 // What is known about the workers' speeds and links.
 #pragma once
 
+#include "base/preload.h"
 #include "scheduler/core/view.h"
 #include "scheduler/model/job_model.h"
 
@@ -36,6 +37,8 @@ class ClusterModel {
   double get_store_seconds_per_byte() const { return store_traffic_.get_seconds_per_byte(0); }
   // From the exit of a command until the scheduler hears of it.
   double get_report_seconds() const { return report_seconds_; }
+
+  void preload_worker(WorkerIndex worker) const { preload_value(workers_[worker].throughput); }
 
   // Call before any other function is given a new worker.
   void add_workers() { workers_.resize(core_.get_worker_count()); }

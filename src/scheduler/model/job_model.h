@@ -1,6 +1,7 @@
 // What is known about one job's run times and sizes, and the order of its tasks that follows from that.
 #pragma once
 
+#include "base/preload.h"
 #include "scheduler/core/view.h"
 #include "scheduler/model/run_time_regression.h"
 
@@ -51,6 +52,8 @@ class JobModel {
   // Returns the priority of a task with the bottom level of `task` and with `rank`.
   Priority get_priority(TaskIndex task, uint32_t rank) const;
   TaskIndex get_task(Priority priority) const { return job_.plan->task_order[static_cast<uint32_t>(priority)]; }
+
+  void preload_task(TaskIndex task) const { preload_value(bottom_levels_[task]); }
 
   double estimate_size(ObjectIndex object) const;
   // The mean of its class, in constant time.

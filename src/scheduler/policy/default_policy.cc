@@ -6,9 +6,11 @@
 #include "scheduler/policy/explain.h"
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/forecaster.h"
+#include "scheduler/policy/home_recovery.h"
 #include "scheduler/policy/locality.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/planner.h"
+#include "scheduler/policy/preloads.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/replication.h"
 #include "scheduler/policy/transfers.h"
@@ -25,11 +27,13 @@ class DefaultPolicy : public Policy {
   void handle_changes(std::span<const Change> changes, std::span<const WorkerIndex> loaded_workers) override {
     state_.workers.resize(state_.core.get_worker_count());
     state_.cluster.add_workers();
+    shared_task_count_ = 0;
     // The other handlers may look at any job and any worker.
     for (const Change& change : changes) {
       if (change.kind == Change::kJobEnded || change.kind == Change::kJobStarted)
         planner_.cancel_plan(get_job_id(change.key));
       if (change.kind != Change::kJobEnded) continue;
+      starting_jobs_.erase(get_job_id(change.key));
       forget_job(state_, get_job_id(change.key));
       import_pacer_.forget_job(get_job_id(change.key));
     }
@@ -37,7 +41,9 @@ class DefaultPolicy : public Policy {
       if (change.kind == Change::kWorkerChanged) update_worker(change.worker);
       zone_survey_.handle_change(change);
     }
-    for (const Change& change : changes) {
+    for (size_t index = 0; index < changes.size(); ++index) {
+      if (index % kPreloadBatchSize == 0) preload_changes(state_, changes.subspan(index));
+      const Change& change = changes[index];
       if (change.kind == Change::kJobStarted) add_job(get_job_id(change.key));
       if (JobState* job = state_.find_job(get_job_id(change.key))) handle_job_change(*job, change);
     }
@@ -52,14 +58,14 @@ class DefaultPolicy : public Policy {
   TurnResult take_turn(bool is_tick) override {
     if (is_tick) handle_tick();
     zone_survey_.advance_survey();
-    if (zone_survey_.should_delay_tasks()) return {true, false};
-    // After a restart, the first workers to reconnect would claim every part.
-    const bool awaits_workers =
-        state_.core.get_awaited_worker_count() > 0 &&
-        state_.core.get_time() < state_.core.get_start_time() + state_.core.get_options().lease_us / 8;
-    if (awaits_workers || state_.commands.is_paused() || state_.usable_worker_count == 0) return {true, false};
+    bool is_adding_tasks = false;
+    for (auto& [id, start] : starting_jobs_) is_adding_tasks |= !add_tasks(*state_.find_job(id), start);
+    if (zone_survey_.should_delay_tasks() || awaits_workers() || state_.commands.is_paused() ||
+        state_.usable_worker_count == 0)
+      return {true, is_adding_tasks};
     for (const auto& apply_result : std::exchange(state_.background_results, {})) apply_result();
     refresh_jobs();
+    recover_homes();
     place_tasks();
     review_deferred_tasks(is_tick);
     // Copies can wait, so they get only what the dispatch leaves of its budget.
@@ -70,8 +76,8 @@ class DefaultPolicy : public Policy {
     if (state_.dispatch_workers.empty() && unplaced_tasks_.empty()) planner_.start_plan();
     const bool is_building_problem = planner_.continue_plan();
     return {!state_.idle_workers.empty(), is_building_problem || has_due_copies || !unplaced_tasks_.empty() ||
-                                              !refreshing_jobs_.empty() || !state_.dispatch_workers.empty() ||
-                                              !state_.transfer_workers.empty()};
+                                              !starting_jobs_.empty() || !refreshing_jobs_.empty() ||
+                                              !state_.dispatch_workers.empty() || !state_.transfer_workers.empty()};
   }
 
   WorkerIndex suggest_copy_target(Key object) const override {
@@ -112,6 +118,58 @@ class DefaultPolicy : public Policy {
   }
 
  private:
+  // A job that accepts no claims yet.
+  struct JobStart {
+    uint32_t added_task_count = 0;  // In the serial order.
+    std::unique_ptr<HomeRecovery> recovery;
+  };
+
+  // After a restart, the first workers to reconnect would claim the parts whose data the others have. So tasks wait for
+  // as long as workers keep returning.
+  bool awaits_workers() {
+    if (!is_restarting_) return false;
+    const auto is_returning = [&](WorkerIndex index) {
+      const SessionState session = state_.core.get_worker(index).session;
+      return session == SessionState::kAwaited || session == SessionState::kConnecting;
+    };
+    const TimeUs deadline =
+        std::max(last_return_at_, state_.core.get_start_time()) + state_.core.get_options().lease_us / 8;
+    // The first worker may return late, because workers reconnect with a growing delay.
+    if (last_return_at_ == 0 && state_.core.get_awaited_worker_count() > 0) return true;
+    is_restarting_ = !state_.jobs.empty() && state_.core.get_time() < deadline &&
+                     std::ranges::any_of(state_.core.get_live_workers(), is_returning);
+    return is_restarting_;
+  }
+
+  // Adds the job's next tasks to the queues. Returns whether all have been added.
+  bool add_tasks(JobState& job, JobStart& start) {
+    constexpr int64_t kRowsPerQueuedTask = 4;
+    const std::vector<TaskIndex>& order = job.job.plan->task_order;
+    for (int64_t row_count = get_scan_row_count(state_.core.get_options()); start.added_task_count < order.size();) {
+      if (row_count <= 0) return false;
+      const TaskIndex task = order[start.added_task_count++];
+      update_task(job, task);
+      const bool is_done = job.job.get_row(task).state == TaskState::kDone;
+      if (is_done) replicator_.handle_commit(job, task);
+      row_count -= is_done || job.job.tasks[task].is_ready ? kRowsPerQueuedTask : 1;
+    }
+    return true;
+  }
+
+  void recover_homes() {
+    const WorkBudget budget = state_.make_budget(WorkBudget::kRecovery);
+    absl::erase_if(starting_jobs_, [&](const auto& entry) {
+      JobState& job = *state_.find_job(entry.first);
+      if (entry.second.added_task_count < job.tasks.size()) return false;
+      if (has_run(job.job) && !entry.second.recovery->continue_recovery(budget)) return false;
+      job.accepts_claims = state_.has_new_shared_tasks = true;
+      for (const WorkerIndex index : state_.core.get_live_workers()) state_.request_dispatch(index);
+      return true;
+    });
+  }
+
+  static bool has_run(const Job& job) { return job.counts.attempt_count > 0 || job.bytes_stored > 0; }
+
   void add_job(JobId id) {
     const Job* core_job = state_.core.find_live_job(id);
     if (core_job == nullptr) return;
@@ -119,10 +177,9 @@ class DefaultPolicy : public Policy {
     import_pacer_.add_job(*core_job);
     job.started_at = state_.core.get_time();
     job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
-    for (const TaskIndex task : core_job->plan->task_order) {
-      update_task(job, task);
-      if (core_job->get_row(task).state == TaskState::kDone) replicator_.handle_commit(job, task);
-    }
+    JobStart start = {.recovery = std::make_unique<HomeRecovery>(state_, job)};
+    job.accepts_claims = add_tasks(job, start) && !has_run(job.job);
+    if (!job.accepts_claims) starting_jobs_[id] = std::move(start);
     start_regression_if_due(job);
   }
 
@@ -159,7 +216,9 @@ class DefaultPolicy : public Policy {
     }
     if (!job.job.tasks[task].is_ready) return dequeue_task(state_, job, task);
     if (stage != Stage::kNone && stage != Stage::kAssigned) return;
-    if (state_.get_home(job, task) == kNone) return place_task(state_, job, task);
+    // The output that a whole job reads can make millions of tasks ready at once.
+    if (state_.get_home(job, task) == kNone && ++shared_task_count_ <= get_scan_row_count(state_.core.get_options()))
+      return place_task(state_, job, task);
     dequeue_task(state_, job, task);
     unplaced_tasks_.push_back(job.job.get_key(task));
   }
@@ -168,6 +227,7 @@ class DefaultPolicy : public Policy {
   void place_tasks() {
     for (const WorkBudget budget = state_.make_budget(WorkBudget::kWorklist);
          !unplaced_tasks_.empty() && !budget.is_spent(); unplaced_tasks_.pop_front()) {
+      state_.commands.count_lookups(1);
       JobState* job = state_.find_job(get_job_id(unplaced_tasks_.front()));
       const TaskIndex task = get_index(unplaced_tasks_.front());
       if (job != nullptr && job->job.tasks[task].is_ready && job->tasks[task].stage == Stage::kNone)
@@ -224,6 +284,10 @@ class DefaultPolicy : public Policy {
     state_.usable_capacity_bytes += static_cast<double>(entry.capacity_bytes);
     state_.request_dispatch(index);
     has_new_worker_ |= is_usable;
+    if (is_usable && state_.usable_worker_count > max_usable_worker_count_) {
+      max_usable_worker_count_ = state_.usable_worker_count;
+      last_return_at_ = state_.core.get_time();
+    }
     if (is_usable) return;
     while (!entry.queues.empty()) {
       const auto& [key, queue] = *entry.queues.begin();
@@ -334,7 +398,12 @@ class DefaultPolicy : public Policy {
   Planner planner_;
   absl::btree_set<JobId> changed_jobs_;     // They have deferred tasks, and one of their attempts has ended.
   absl::btree_set<JobId> refreshing_jobs_;  // apply_estimates has not finished.
+  absl::btree_map<JobId, JobStart> starting_jobs_;
   std::deque<Key> unplaced_tasks_;
+  int64_t shared_task_count_ = 0;  // Those without a home that have become ready in this turn.
+  uint32_t max_usable_worker_count_ = 0;
+  TimeUs last_return_at_ = 0;  // When that count last grew.
+  bool is_restarting_ = true;
   JobId last_reviewed_job_ = 0;
   uint64_t planned_cpus_ = 0;
   TimeUs last_tick_at_ = 0;

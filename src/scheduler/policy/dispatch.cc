@@ -2,6 +2,7 @@
 
 #include "scheduler/policy/locality.h"
 #include "scheduler/policy/parts.h"
+#include "scheduler/policy/preloads.h"
 #include "scheduler/policy/problem_builder.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/space.h"
@@ -423,6 +424,7 @@ class Dispatcher {
 
   bool claim_task(JobState& job, TaskIndex task) {
     constexpr double kOvercommitFactor = 1.4;
+    if (!job.accepts_claims) return false;
     const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
     if (has_enough_tasks && entry_.fetching_task_count > 0 && !std::ranges::all_of(job.job.get_inputs(task), is_local))
@@ -542,6 +544,7 @@ void step_listed_workers(PolicyState& state, ImportPacer& import_pacer) {
     }
     if (state.dispatch_workers.empty()) return;
     // One step per worker in turn spreads scarce tasks evenly.
+    preload_next_worker(state, state.dispatch_workers);
     const WorkerIndex index = state.dispatch_workers.front();
     state.dispatch_workers.pop_front();
     state.workers[index].needs_dispatch = false;

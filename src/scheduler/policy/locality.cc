@@ -4,6 +4,7 @@
 #include "scheduler/core/attempts.h"
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/parts.h"
+#include "scheduler/policy/preloads.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/space.h"
 
@@ -21,6 +22,7 @@ WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex 
   double total_bytes = 0;
   double home_bytes = 0;
   state.commands.count_lookups(2 * job.job.get_inputs(task).size());
+  preload_inputs(state, job, task, home);
   for (const ObjectIndex input : job.job.get_inputs(task)) {
     const Object& object = job.job.objects[input];
     const TaskIndex producer = job.job.graph->get_producer(input);
@@ -61,24 +63,6 @@ void revise_home(PolicyState& state, JobState& job, TaskIndex task) {
   if (worker == kNone) return;
   job.tasks[task].has_left_part = true;
   move_task(state, job, task, worker);
-}
-
-// A small group starts where its data is, unless that saves so little that it had better wait for any free worker.
-void claim_for_holder(PolicyState& state, JobState& job, ObjectIndex object) {
-  constexpr double kMinTransferShare = 0.02;
-  const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
-  const TaskIndex task = consumers.front();
-  const auto& groups = job.job.plan->task_groups;
-  const WorkerEntry& holder = state.core.get_worker(job.job.objects[object].holders.front());
-  if (state.get_home(job, task) != kNone || job.job.get_row(task).state != TaskState::kPending ||
-      groups[task] != groups[consumers.back()] || !state.workers[holder.index].is_usable ||
-      !holder.can_fit(job.job.get_demand(task)) || !is_small_group(state, job, task)) {
-    return;
-  }
-  const auto bytes = static_cast<double>(job.job.get_size(object) * job.job.get_inputs(task).size());
-  if (bytes / state.cluster.get_typical_link_rate() < kMinTransferShare * job.model.get_cpu_seconds(task) / holder.cpus)
-    return;
-  claim_part(state, job, task, holder, std::numeric_limits<double>::infinity());
 }
 
 // A ready task starts at its home before a plan can move it. So it moves at once if an idle worker saves far more run
@@ -133,12 +117,29 @@ WorkerIndex choose_retry_worker(PolicyState& state, const JobState& job, TaskInd
 
 }  // namespace
 
+void claim_for_holder(PolicyState& state, JobState& job, ObjectIndex object) {
+  constexpr double kMinTransferShare = 0.02;
+  const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
+  const TaskIndex task = consumers.front();
+  const auto& groups = job.job.plan->task_groups;
+  const WorkerEntry& holder = state.core.get_worker(job.job.objects[object].holders.front());
+  if (state.get_home(job, task) != kNone || job.job.get_row(task).state != TaskState::kPending ||
+      groups[task] != groups[consumers.back()] || !state.workers[holder.index].is_usable ||
+      !holder.can_fit(job.job.get_demand(task)) || !is_small_group(state, job, task)) {
+    return;
+  }
+  const auto bytes = static_cast<double>(job.job.get_size(object) * job.job.get_inputs(task).size());
+  if (bytes / state.cluster.get_typical_link_rate() < kMinTransferShare * job.model.get_cpu_seconds(task) / holder.cpus)
+    return;
+  claim_part(state, job, task, holder, std::numeric_limits<double>::infinity());
+}
+
 void handle_available_object(PolicyState& state, JobState& job, ObjectIndex object) {
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
   if (consumers.empty() || !job.job.can_prefetch(object)) return;
   const auto& holders = job.job.objects[object].holders;
   const WorkerIndex holder = holders.empty() ? kNone : holders.front();
-  if (holder != kNone) claim_for_holder(state, job, object);
+  if (holder != kNone && job.accepts_claims) claim_for_holder(state, job, object);
   for (const TaskIndex task : consumers) {
     TaskPlacement& entry = job.tasks[task];
     const auto needs_prefetch = [&] {

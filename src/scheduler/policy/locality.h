@@ -5,6 +5,9 @@
 
 namespace handoff::policy {
 
+// A small group starts where its data is, unless that saves so little that it had better wait for any free worker.
+// Requires that `object` has a holder and a consumer.
+void claim_for_holder(PolicyState& state, JobState& job, ObjectIndex object);
 void handle_available_object(PolicyState& state, JobState& job, ObjectIndex object);
 // Queues a task that has become ready.
 void place_task(PolicyState& state, JobState& job, TaskIndex task);

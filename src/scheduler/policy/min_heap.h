@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 
 namespace handoff::policy {
 
@@ -15,6 +16,10 @@ class MinHeap {
   bool empty() const { return entries_.empty(); }
   // Requires a non-empty heap, as does pop_first.
   const Entry& get_first() const { return entries_.front(); }
+  // Returns up to `count` entries from the first levels of the heap.
+  std::span<const Entry> get_early_entries(size_t count) const {
+    return {entries_.data(), std::min(count, entries_.size())};
+  }
 
   void push_entry(const Entry& entry) {
     entries_.push_back(entry);

@@ -1,6 +1,7 @@
 #include "scheduler/policy/parts.h"
 
 #include "plan/partition.h"
+#include "scheduler/policy/home_recovery.h"
 #include "scheduler/policy/part_count.h"
 #include "scheduler/policy/queues.h"
 
@@ -128,6 +129,10 @@ bool review_group(PolicyState& state, JobState& job, uint32_t group, const Group
   std::vector<TaskIndex> tasks;
   std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex task) { return is_pending(job, task); });
   if (2 * tasks.size() <= members.size()) return true;
+  // What a recovery of its homes has left is sized when it is claimed.
+  if (std::ranges::any_of(
+          tasks, [&](TaskIndex task) { return job.tasks[task].part == kNone && job.tasks[task].home == kNone; }))
+    return false;
   const bool may_need_workers =
       state.usable_worker_count >= kMinGrowth * plan.worker_count || count_waves(state, job, members) > 1;
   if (!may_need_workers &&
@@ -144,7 +149,7 @@ bool review_group(PolicyState& state, JobState& job, uint32_t group, const Group
     job.tasks[task].has_left_part = false;
     if (job.tasks[task].home != kNone) move_task(state, job, task, kNone);
   }
-  return true;
+  return !HomeRecovery(state, job).recover_group(group);
 }
 
 // Returns the last of the consecutive ranks from `task` on that belong to its group. Tasks behind a barrier come later.
@@ -233,9 +238,10 @@ bool is_small_group(PolicyState& state, JobState& job, TaskIndex task) {
 bool review_groups(PolicyState& state, JobState& job, int64_t row_count) {
   constexpr int64_t kRowsPerTask = 4;
   auto& groups = job.claimed_groups;
+  const WorkBudget budget = state.make_budget(WorkBudget::kRecovery);
   for (auto next = groups.lower_bound(job.next_reviewed_group); next != groups.end();) {
     job.next_reviewed_group = next->first;
-    if (row_count <= 0) return false;
+    if (row_count <= 0 || budget.is_spent()) return false;
     row_count -= kRowsPerTask * std::ssize(job.job.plan->get_group_tasks(next->first));
     next = review_group(state, job, next->first, next->second) ? groups.erase(next) : std::next(next);
   }

@@ -1,6 +1,7 @@
 #include "scheduler/policy/queues.h"
 
 #include "scheduler/policy/fetch_requests.h"
+#include "scheduler/policy/preloads.h"
 #include "scheduler/policy/space.h"
 
 namespace handoff::policy {
@@ -210,6 +211,11 @@ bool refresh_task(PolicyState& state, JobState& job, TaskIndex task) {
 
 void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex home) {
   const Stage stage = job.tasks[task].stage;
+  // A task without inputs that exist, except for a reference, reads few tables.
+  if (job.job.tasks[task].missing_input_count + 1 < job.job.get_inputs(task).size()) {
+    if (job.tasks[task].home != kNone) preload_inputs(state, job, task, job.tasks[task].home);
+    preload_inputs(state, job, task, home);
+  }
   const bool is_queued = stage >= Stage::kShared && stage <= Stage::kRunnable;
   if (stage <= Stage::kAssigned) dequeue_task(state, job, task);
   if (const WorkerIndex old_home = std::exchange(job.tasks[task].home, home); old_home != kNone && old_home != home)

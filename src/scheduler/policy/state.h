@@ -146,6 +146,7 @@ struct JobState {
   double unclaimed_seconds = 0;    // In the last problem.
   double plan_seconds = 0;         // The time that the last plan covers.
   int low_gain_plan_count = 0;     // Plans in a row that gained little.
+  bool accepts_claims = false;     // All its tasks have been added, and their homes recovered.
   bool has_empty_problem = false;  // The last problem had no task, and none has been queued or assigned since.
   bool has_new_work = false;       // Since the last plan, a part was claimed or the estimates have changed.
 

@@ -1,6 +1,7 @@
 #include "scheduler/policy/transfers.h"
 
 #include "scheduler/policy/fetch_requests.h"
+#include "scheduler/policy/preloads.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/space.h"
 
@@ -188,6 +189,7 @@ bool can_start_download(const PolicyState& state, const WorkerEntry& worker) {
 // almost always must too, so they are left to retry_transfers.
 bool start_downloads(PolicyState& state, const WorkerEntry& worker, const WorkBudget& budget) {
   constexpr size_t kRetryCount = 2;
+  constexpr size_t kPreloadInterval = 3;
   WorkerState& entry = state.workers[worker.index];
   auto& postponed_sources = entry.postponed_sources;
   // An interrupted pass goes on where it was. Otherwise one that exceeds the budget would never end.
@@ -197,9 +199,10 @@ bool start_downloads(PolicyState& state, const WorkerEntry& worker, const WorkBu
     const size_t postponed_count = postponed_sources.size();
     for (size_t count = 0; should_retry && count < std::min(postponed_count, kRetryCount); ++count)
       open_source(state, worker.index, postponed_sources.extract(postponed_sources.begin()).value().second);
-    while (can_start_download(state, worker) && has_open_source(state, worker)) {
+    for (size_t count = 0; can_start_download(state, worker) && has_open_source(state, worker); ++count) {
       entry.was_interrupted = budget.is_spent();
       if (entry.was_interrupted) return false;
+      if (count % kPreloadInterval == 0) preload_requests(state, worker);
       const auto [priority, source] = entry.open_sources.pop_first();
       entry.sources.at(source).open_priority = SourceQueue::kUnlisted;
       start_request(state, worker, source, priority);
@@ -326,6 +329,7 @@ void release_destinations(PolicyState& state, WorkerIndex source) {
 void start_transfers(PolicyState& state) {
   const WorkBudget budget = state.make_budget(WorkBudget::kTransfers);
   for (; !state.transfer_workers.empty(); state.transfer_workers.pop_front()) {
+    preload_next_worker(state, state.transfer_workers);
     const WorkerEntry& worker = state.core.get_worker(state.transfer_workers.front());
     WorkerState& entry = state.workers[worker.index];
     // With a full window this goes on while the destinations find other sources, such as the one that has just started.

@@ -160,6 +160,18 @@ TEST(PlacementTest, UsesWorkersThatJoinLate) {
   for (const WorkerResult& worker : result.workers) EXPECT_GT(worker.statistics.busy_cpu_seconds, 7);
 }
 
+TEST(PlacementTest, RestartOfSchedulerMovesNoFurtherData) {
+  Scenario scenario = make_scenario(12, make_cohorts(36, 20 * kMegabyte, 100, 1000));
+  const SimulationResult undisturbed = run_to_success(scenario);
+  for (const TimeUs crash_us : {5 * kSecond, 9 * kSecond, 20 * kSecond}) {
+    SCOPED_TRACE(crash_us);
+    scenario.faults = {{crash_us, FaultKind::kSchedulerCrash, 0, kSecond}};
+    // A cohort writes 960 MB, and each worker has one open.
+    EXPECT_LE(run_to_success(scenario).job_statuses.at(0).bytes_transferred(),
+              undisturbed.job_statuses.at(0).bytes_transferred() + 960 * kMegabyte);
+  }
+}
+
 TEST(PlacementTest, ReadersOfLargeInputSpreadAlthoughNoneIsWorthItsDownload) {
   // Each download takes as long as 10 tasks. With 8 such inputs, none counts as a reference of the whole job.
   TaskLines tasks;
