@@ -1,18 +1,15 @@
 #include "server/backlog.h"
 
-#include <numeric>
-
 #include "base/check.h"
 
 namespace handoff {
 namespace {
 
-OutgoingFrame make_heartbeat_ack(const Input& heartbeat, uint64_t session_epoch) {
+OutgoingFrame make_heartbeat_ack(ConnectionId id, TimeUs sent_at_us, uint64_t session_epoch) {
   pb::SchedulerFrame frame;
   frame.set_session_epoch(session_epoch);
-  frame.add_messages()->mutable_heartbeat_ack()->set_sent_at_us(
-      heartbeat.get_message<pb::WorkerFrame>().messages(0).heartbeat().sent_at_us());
-  return {heartbeat.connection, frame.SerializeAsString()};
+  frame.add_messages()->mutable_heartbeat_ack()->set_sent_at_us(sent_at_us);
+  return {id, frame.SerializeAsString()};
 }
 
 }  // namespace
@@ -26,9 +23,15 @@ std::vector<OutgoingFrame> Backlog::take_inputs(LeaseRenewer renew_lease) {
       processed_bytes_ += input.memory_bytes;
     } else if (input.kind == Input::Kind::kHeartbeat && entry->second.waiting_hello != nullptr) {
       processed_bytes_ += input.memory_bytes;
-      acks.push_back(make_heartbeat_ack(input, renew_lease(*entry->second.waiting_hello)));
+      const TimeUs sent_at_us = input.get_message<pb::WorkerFrame>().messages(0).heartbeat().sent_at_us();
+      acks.push_back(make_heartbeat_ack(input.connection, sent_at_us, renew_lease(*entry->second.waiting_hello)));
     } else if (input.kind == Input::Kind::kHello) {
-      entry->second.waiting_hello = &input.get_message<pb::Hello>();
+      const pb::Hello& hello = input.get_message<pb::Hello>();
+      entry->second.waiting_hello = &hello;
+      // The lease may lapse before the worker's first heartbeat.
+      if (const uint64_t epoch = renew_lease(hello); epoch != 0) {
+        acks.push_back(make_heartbeat_ack(input.connection, hello.sent_at_us(), epoch));
+      }
       hellos_.push_back(std::move(input));
     } else if (input.kind == Input::Kind::kReports || input.kind == Input::Kind::kWorkerClosed) {
       entry->second.has_closed = input.kind == Input::Kind::kWorkerClosed;
@@ -45,18 +48,18 @@ void Backlog::process_urgent_inputs(InputHandler& handler) {
   for (; !urgent_inputs_.empty(); urgent_inputs_.pop_front()) process_input(urgent_inputs_.front(), handler);
 }
 
-void Backlog::process_queues(InputHandler& handler, TimeUs deadline_us) {
-  process_queue(hellos_, handler, std::midpoint(get_time_us(), deadline_us));
-  process_queue(reports_, handler, deadline_us);
-  if (get_time_us() < deadline_us) process_queue(hellos_, handler, deadline_us);
+void Backlog::process_queues(InputHandler& handler, TimeUs hello_budget_us, TimeUs report_budget_us) {
+  process_queue(hellos_, handler, hello_budget_us);
+  process_queue(reports_, handler, report_budget_us);
   inbox_.release_memory(std::exchange(processed_bytes_, 0));
 }
 
-void Backlog::process_queue(std::deque<Input>& queue, InputHandler& handler, TimeUs deadline_us) {
+void Backlog::process_queue(std::deque<Input>& queue, InputHandler& handler, TimeUs budget_us) {
+  const TimeUs deadline_us = get_time_us() + budget_us;
   while (!queue.empty()) {
     process_input(queue.front(), handler);
     queue.pop_front();
-    if (get_time_us() > deadline_us) return;
+    if (get_time_us() >= deadline_us) return;
   }
 }
 

@@ -29,7 +29,7 @@ class InputHandler {
 };
 
 // Heartbeats and the input of clients reach the handler first. Hello frames and the other input of workers wait in two
-// queues, which get equal shares of the time: workers that have their Welcome get work while others still join.
+// queues, each with a budget of time: workers that have their Welcome get work while others still join.
 // Not thread-safe.
 class Backlog {
  public:
@@ -39,11 +39,11 @@ class Backlog {
   // `inbox` must outlive this object.
   explicit Backlog(Inbox& inbox) : inbox_(inbox) {}
 
-  // Empties the inbox. Returns the acknowledgements of the heartbeats whose connection has a waiting Hello.
+  // Empties the inbox. Returns the acknowledgements for the connections that have a waiting Hello.
   std::vector<OutgoingFrame> take_inputs(LeaseRenewer renew_lease);
   void process_urgent_inputs(InputHandler& handler);
-  // Passes at least one entry of each queue to the handler, and more until both are empty or `deadline_us` has passed.
-  void process_queues(InputHandler& handler, TimeUs deadline_us);
+  // Passes at least one entry of each queue to the handler, and more until it is empty or its budget is spent.
+  void process_queues(InputHandler& handler, TimeUs hello_budget_us, TimeUs report_budget_us);
   bool is_empty() const { return urgent_inputs_.empty() && hellos_.empty() && reports_.empty(); }
   // Returns how long the oldest Hello has waited, or 0.
   TimeUs get_hello_delay_us() const { return hellos_.empty() ? 0 : get_time_us() - hellos_.front().received_at_us; }
@@ -59,7 +59,7 @@ class Backlog {
     const pb::Hello* waiting_hello = nullptr;  // The message of an entry of `hellos_`.
   };
 
-  void process_queue(std::deque<Input>& queue, InputHandler& handler, TimeUs deadline_us);
+  void process_queue(std::deque<Input>& queue, InputHandler& handler, TimeUs budget_us);
   void process_input(Input& input, InputHandler& handler);
 
   Inbox& inbox_;

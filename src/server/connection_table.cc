@@ -32,6 +32,7 @@ Input make_hello_input(ConnectionId id, const pb::WorkerFrame& frame, std::strin
   identity->set_journal_position(hello.journal_position());
   identity->set_worker_id(hello.worker_id());
   identity->set_incarnation(hello.incarnation());
+  identity->set_sent_at_us(hello.sent_at_us());
   *identity->mutable_job_tokens() = hello.job_tokens();
   input.message = identity;
   input.bytes = bytes;

@@ -12,10 +12,12 @@
 namespace handoff {
 namespace {
 
-// A turn spends half as long on the backlog as the previous one spent on its tick and its effects, within these bounds.
-// Placement has a cost per turn that grows with the cluster, and would otherwise crowd out the backlog.
+// A turn spends half as long on reports as the previous one spent on its tick and its effects, within these bounds.
+// Placement has a cost per turn that grows with the cluster, and would otherwise crowd them out.
 constexpr TimeUs kMinBacklogBudgetUs = 5 * kMillisecond;
 constexpr TimeUs kMaxBacklogBudgetUs = 20 * kMillisecond;
+// Hellos get more time, because placement is of little use while most of the workers and their replicas are unknown.
+constexpr TimeUs kMaxHelloBudgetUs = 60 * kMillisecond;
 // For the handlers of the io_context: new connections, completed background work and samples.
 constexpr TimeUs kHandlerBudgetUs = 20 * kMillisecond;
 constexpr TimeUs kStallThresholdUs = 100 * kMillisecond;
@@ -128,7 +130,7 @@ void EventLoop::run_turn() {
   if (!first_event_us_ && peers_.backlog.is_empty()) io_context_.run_one_for(std::chrono::microseconds(lease_us_ / 20));
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   take_inputs();
-  peers_.backlog.process_queues(*this, get_time_us() + backlog_budget_us_);
+  peers_.backlog.process_queues(*this, std::min(kMaxHelloBudgetUs, lease_us_ / 20), backlog_budget_us_);
   const TimeUs tick_start_us = get_time_us();
   if (tick_start_us >= next_tick_us_) run_tick();
 

@@ -4,8 +4,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <limits>
-
 #include "fake_connection.h"
 #include "protocol/ids.h"
 #include "server/backlog.h"
@@ -35,9 +33,9 @@ class ConnectionTableTest : public testing::Test, public InputHandler {
     process_urgent_inputs();
     return std::exchange(events_, {});
   }
-  std::vector<std::string> take_events(TimeUs deadline_us = std::numeric_limits<TimeUs>::max()) {
+  std::vector<std::string> take_events(TimeUs budget_us = 60 * kSecond) {
     process_urgent_inputs();
-    backlog_.process_queues(*this, deadline_us);
+    backlog_.process_queues(*this, budget_us, budget_us);
     return std::exchange(events_, {});
   }
 
@@ -87,23 +85,26 @@ TEST_F(ConnectionTableTest, NeitherHellosNorReportsStarve) {
   const auto worker = add_worker();
   for (int count = 0; count < 2; ++count) worker->deliver_frame("session_epoch: 1 messages { ready {} }");
   for (int count = 0; count < 2; ++count) add_worker()->deliver_frame("messages { hello { cpus: 1 } }");
-  EXPECT_THAT(take_events(/*deadline_us=*/0),
+  EXPECT_THAT(take_events(/*budget_us=*/0),
               ElementsAre("2: messages { hello { cpus: 1 } }", "1: session_epoch: 1 messages { ready { } }"));
 }
 
 TEST_F(ConnectionTableTest, AcknowledgesHeartbeatsItselfOnlyWhileTheirHelloWaits) {
   const auto worker = add_worker();
-  worker->deliver_frame("messages { hello { worker_id: 7 } }");
-  worker->deliver_frame("messages { heartbeat { sent_at_us: 1 } }");
+  worker->deliver_frame("messages { hello { worker_id: 7 sent_at_us: 1 } }");
+  worker->deliver_frame("messages { heartbeat { sent_at_us: 2 } }");
   const std::vector<OutgoingFrame> acks =
       backlog_.take_inputs([](const pb::Hello& hello) { return hello.worker_id(); });
-  ASSERT_EQ(acks.size(), 1);
-  pb::SchedulerFrame ack;
-  ASSERT_TRUE(ack.ParseFromString(acks[0].payload));
-  EXPECT_EQ(ack.ShortDebugString(), "session_epoch: 7 messages { heartbeat_ack { sent_at_us: 1 } }");
-  EXPECT_THAT(take_events(), ElementsAre("1: messages { hello { worker_id: 7 } }"));
-  worker->deliver_frame("messages { heartbeat { sent_at_us: 2 } }");
-  EXPECT_THAT(take_events(), ElementsAre("1: messages { heartbeat { sent_at_us: 2 } }"));
+  ASSERT_EQ(acks.size(), 2);
+  for (size_t index = 0; index < acks.size(); ++index) {
+    pb::SchedulerFrame ack;
+    ASSERT_TRUE(ack.ParseFromString(acks[index].payload));
+    EXPECT_EQ(ack.session_epoch(), 7);
+    EXPECT_EQ(ack.messages(0).heartbeat_ack().sent_at_us(), index + 1);
+  }
+  EXPECT_THAT(take_events(), ElementsAre("1: messages { hello { worker_id: 7 sent_at_us: 1 } }"));
+  worker->deliver_frame("messages { heartbeat { sent_at_us: 3 } }");
+  EXPECT_THAT(take_events(), ElementsAre("1: messages { heartbeat { sent_at_us: 3 } }"));
 }
 
 TEST_F(ConnectionTableTest, OnlyInputOtherThanHeartbeatsWakesTheLoop) {
@@ -140,7 +141,7 @@ TEST_F(ConnectionTableTest, FullInboxBlocksItsProducerUntilInputIsProcessed) {
   std::future<void> producer = add_input();
   backlog.take_inputs(renew_no_lease);
   EXPECT_EQ(producer.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
-  backlog.process_queues(*this, 0);
+  backlog.process_queues(*this, 0, 0);
   producer.get();
   producer = add_input();
   inbox.close();

@@ -126,7 +126,7 @@ TEST_F(EventLoopTest, FramesWaitForTheirRecordAndTheirTicket) {
   EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack", "assign", "drop_job"));
 }
 
-TEST_F(EventLoopTest, LeaseKeeperAcknowledgesAHeartbeatOnlyOnceItsTicketIsConfirmed) {
+TEST_F(EventLoopTest, LeaseKeeperAcknowledgesHelloAndHeartbeatOnlyOnceTheirTicketIsConfirmed) {
   peers_.emplace(io_context_, 1, kSecond);
   const auto worker = add_connection();
   std::atomic<uint64_t> confirmed_ticket = 0;
@@ -147,7 +147,7 @@ TEST_F(EventLoopTest, LeaseKeeperAcknowledgesAHeartbeatOnlyOnceItsTicketIsConfir
   EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre());
   confirmed_ticket = 1;
   wait_for_polls();
-  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack"));
+  EXPECT_THAT(list_flushed_kinds(*worker), ElementsAre("heartbeat_ack", "heartbeat_ack"));
 }
 
 TEST(JournaledSessionsTest, HasNoEpochForAWorkerOfAnotherJournal) {
