@@ -141,8 +141,8 @@ TEST_F(JsonLinesJobTest, ReportsLineAndCause) {
 
 TEST_F(JsonLinesJobTest, RefusesOversizedFileWithoutReadingIt) {
   write_text("job.jsonl", "");
-  std::filesystem::resize_file(directory_ / "job.jsonl", uint64_t{5} << 30);
-  EXPECT_THAT(get_message(load_job_file(directory_ / "job.jsonl").status()), HasSubstr("limit of 4.0 GiB"));
+  std::filesystem::resize_file(directory_ / "job.jsonl", kMaxJsonLinesBytes + 1);
+  EXPECT_THAT(get_message(load_job_file(directory_ / "job.jsonl").status()), HasSubstr("limit of 8.0 GiB"));
 }
 
 TEST_F(JsonLinesJobTest, RefusesLineWithTooManyValuesBeforeBuildingIt) {
