@@ -21,7 +21,8 @@ namespace {
 // Established connections get a turn between batches. On a busy loop, a small batch lets connections wait in the
 // kernel's backlog until their peers have timed out.
 constexpr int kAcceptBatchCount = 256;
-// A younger handshake is not evicted, so that a burst of real peers waits in the kernel's backlog instead.
+// A younger handshake is not evicted, so that a burst of real peers waits in the kernel's backlog instead. The age
+// includes that wait, so idle connections delay a peer behind them only by about this long.
 constexpr TimeUs kMinEvictionAgeUs = 500 * kMillisecond;
 constexpr auto kAcceptPause = std::chrono::milliseconds(20);
 constexpr TimeUs kWarningIntervalUs = 10 * kSecond;
@@ -52,7 +53,7 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
  private:
   struct Handshake {
     std::shared_ptr<Connection> connection;
-    TimeUs accepted_at_us = 0;
+    TimeUs connected_at_us = 0;
   };
 
   std::function<void(const asio::error_code&)> make_accept_handler() {
@@ -68,13 +69,18 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
 
   bool can_evict() const {
     return !unanswered_ids_.empty() &&
-           get_time_us() - handshakes_.at(*unanswered_ids_.begin()).accepted_at_us >= kMinEvictionAgeUs;
+           get_time_us() - handshakes_.at(*unanswered_ids_.begin()).connected_at_us >= kMinEvictionAgeUs;
   }
 
   void accept_connections() {
+    // The connections of this batch are read only after it.
+    const auto is_oldest_unread = [this, first_id = next_handshake_id_] {
+      return *unanswered_ids_.begin() >= first_id;
+    };
     for (int count = 0; count < kAcceptBatchCount; ++count) {
       const bool is_full = handshakes_.size() >= options_.max_unauthenticated_count;
       if (is_full && !can_evict()) return pause_accepting();
+      if (is_full && is_oldest_unread()) break;
       FileDescriptor socket(::accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_open()) {
         const int error_number = errno;
@@ -82,6 +88,7 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
         if (error_number == ECONNABORTED || error_number == EINTR) continue;
         warn_occasionally(make_errno_status(error_number, "accept"));
         if (!can_evict()) return pause_accepting();
+        if (is_oldest_unread()) break;
       }
       if (is_full || !socket.is_open()) take_handshake(*unanswered_ids_.begin());
       if (socket.is_open()) start_handshake(std::move(socket));
@@ -96,6 +103,7 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
 
   void start_handshake(FileDescriptor socket) {
     const uint64_t id = next_handshake_id_++;
+    const TimeUs connected_at_us = get_time_us() - get_connection_age_us(socket.get());
     ConnectionCallbacks callbacks;
     callbacks.on_connected = [this, id] {
       const auto self = shared_from_this();  // on_accept_ may drop the listener.
@@ -113,7 +121,7 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
     unanswered_ids_.insert(id);
     handshakes_[id] = {
         Connection::accept(io_context_, tls_, std::move(socket), std::move(callbacks), options_.connection),
-        get_time_us()};
+        connected_at_us};
   }
 
   // Rate-limited, so that an unauthenticated peer cannot fill the log.

@@ -121,6 +121,13 @@ void limit_retransmission_backoff(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
+TimeUs get_connection_age_us(int socket) {
+  tcp_info info{};
+  socklen_t size_bytes = sizeof(info);
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size_bytes);
+  return info.tcpi_last_data_sent * kMillisecond;
+}
+
 Address get_socket_address(int socket) { return query_address(socket, ::getsockname); }
 
 Address get_socket_peer_address(int socket) { return query_address(socket, ::getpeername); }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "net/address.h"
 
@@ -49,6 +50,9 @@ void set_connection_options(int socket);
 // Retransmits lost segments without exponential backoff, which on a congested link outlasts a lease. The connection
 // may then fail after about 15 s without an acknowledgement.
 void limit_retransmission_backoff(int socket);
+
+// Requires that nothing was sent on `socket`. Includes the time for which it has waited in the listen backlog.
+TimeUs get_connection_age_us(int socket);
 
 Address get_socket_address(int socket);
 Address get_socket_peer_address(int socket);

@@ -66,6 +66,14 @@ TEST(ListenerTest, EvictsOldestIdleConnectionsForAuthenticatedPeer) {
   }
 }
 
+TEST(ListenerTest, IdleConnectionsInTheBacklogLockOutNoPeer) {
+  const EchoServer server({.connection = kNoHandshakeTimeout, .max_unauthenticated_count = 2});
+  // At 500 ms for every two of them, the peer would exceed its timeout.
+  std::vector<FileDescriptor> idle_sockets;
+  for (int count = 0; count < 200; ++count) idle_sockets.push_back(connect_without_tls(server));
+  EXPECT_EQ(exchange_frame(*server.connect(), "hello"), "hello");
+}
+
 TEST(ListenerTest, EvictsNoPeerThatHasShownTheSecret) {
   const EchoServer server({.connection = kNoHandshakeTimeout, .max_unauthenticated_count = 2});
   ByteQueue output, input;
