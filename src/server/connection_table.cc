@@ -57,6 +57,7 @@ void ConnectionTable::add_connection(ConnectionId id, std::shared_ptr<Connection
   connection->set_callbacks({.on_frame = [this, id](std::string_view frame) { handle_frame(id, frame); },
                              .on_closed = [this, id](const absl::Status&) { remove_connection(id); }});
   peers_[id].connection = std::move(connection);
+  connection_count_ = peers_.size();
   inbox_.add_input({Input::Kind::kOpened, id});
 }
 
@@ -188,6 +189,7 @@ absl::Status ConnectionTable::receive_graph_bytes(Peer& peer, std::string_view f
 void ConnectionTable::remove_connection(ConnectionId id) {
   const auto entry = peers_.extract(id);
   if (!entry) return;
+  connection_count_ = peers_.size();
   const bool is_worker = entry.mapped().connection->get_role() == PeerRole::kWorker;
   inbox_.add_input({is_worker ? Input::Kind::kWorkerClosed : Input::Kind::kClientClosed, id});
 }

@@ -35,7 +35,8 @@ class ConnectionTable {
   void send_client_error(ConnectionId id, std::string_view message);
   void flush_connections();
 
-  // Payload bytes, cumulative. Any thread may call these two.
+  // Any thread may call these three. The bytes are those of the payloads, and cumulative.
+  size_t get_connection_count() const { return connection_count_; }
   uint64_t get_received_bytes() const { return received_bytes_; }
   uint64_t get_sent_bytes() const { return sent_bytes_; }
 
@@ -60,6 +61,7 @@ class ConnectionTable {
   const uint64_t cluster_id_;
   absl::node_hash_map<ConnectionId, Peer> peers_;
   std::vector<ConnectionId> unflushed_ids_;
+  std::atomic<size_t> connection_count_ = 0;
   std::atomic<uint64_t> received_bytes_ = 0;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };

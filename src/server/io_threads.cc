@@ -28,10 +28,20 @@ IoThreads::~IoThreads() {
 
 void IoThreads::add_connection(Connection& connection) {
   if (connection.get_role() != PeerRole::kWorker && connection.get_role() != PeerRole::kClient) return;
-  const ConnectionId id = ++last_id_;
-  Shard& shard = shards_[get_shard_index(id)];
+  const size_t index = choose_shard_index();
+  const ConnectionId id = added_connection_count_++ * shards_.size() + index + 1;
+  Shard& shard = shards_[index];
   connection.move_to(shard.thread.get_io_context(),
                      std::bind_front(&ConnectionTable::add_connection, &shard.connections, id));
+}
+
+// A small cluster uses one thread, so that a turn's frames share one wake-up.
+size_t IoThreads::choose_shard_index() const {
+  constexpr size_t kMinConnectionCount = 100;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index].connections.get_connection_count() < kMinConnectionCount) return index;
+  }
+  return added_connection_count_ % shards_.size();
 }
 
 void IoThreads::queue_frames(std::vector<OutgoingFrame> frames, const JournalProgress& required_progress) {

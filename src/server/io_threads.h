@@ -53,14 +53,15 @@ class IoThreads {
     std::vector<OutgoingFrame> frames;
   };
 
-  size_t get_shard_index(ConnectionId id) const { return id % shards_.size(); }
+  size_t get_shard_index(ConnectionId id) const { return (id - 1) % shards_.size(); }
+  size_t choose_shard_index() const;
   void hold_frames(std::deque<HeldFrames>& queue, HeldFrames frames);
   // Requires mutex_.
   void post_released_frames(std::deque<HeldFrames>& queue);
 
   Inbox& inbox_;
   std::deque<Shard> shards_;
-  ConnectionId last_id_ = 0;
+  uint64_t added_connection_count_ = 0;
 
   std::mutex mutex_;  // Guards the remaining members.
   JournalProgress progress_;
