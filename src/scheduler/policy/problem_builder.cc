@@ -87,8 +87,9 @@ class ProblemBuilder {
         worker_indexes_(state.workers.size(), kNoIndex),
         link_rate_(state.cluster.get_typical_link_rate()) {
     constexpr size_t kMaxWorkerCount = 256;
-    int64_t row_count = 10 * static_cast<int64_t>(state_.core.get_options().work_budget);
-    const auto max_worker_rows = row_count / 4;
+    // A problem that holds only part of a group's workers cannot see what its moves cost the others.
+    int64_t row_count = 40 * static_cast<int64_t>(state_.core.get_options().work_budget);
+    const auto max_worker_rows = row_count / 16;
     for (const WorkerIndex worker : rank_workers(state_, job_)) {
       if (row_count < max_worker_rows / 2 || keys_.workers.size() == kMaxWorkerCount) break;
       if (worker_indexes_[worker] == kNoIndex) row_count -= add_worker(worker, max_worker_rows);
