@@ -150,12 +150,15 @@ class JobGenerator {
     };
     const int64_t sleep_ms = random_.draw_log_uniform(1 + max_sleep_ms_ / 30, max_sleep_ms_);
     const int64_t fail_attempts = draw_count(failure_probability_, 2);
-    const int64_t random_outputs = draw_count(nondeterminism_probability_, output_count);
+    int64_t random_outputs = draw_count(nondeterminism_probability_, output_count);
     const int64_t put_count = draw_count(put_probability_, output_count);
     job_.total_sleep_us += sleep_ms * kMillisecond * (1 + fail_attempts);
     std::string keys;
     const bool has_one_retry = random_.draw_bool(0.1);
+    bool has_random_presence = false;
     if (has_optional_outputs_ && output_count > 0 && random_.draw_bool(0.4)) {
+      has_random_presence = random_.draw_bool(0.5);
+      if (has_random_presence) random_outputs = output_count;
       const auto first_optional = output_names.begin() + random_.draw_choice({0, 0, output_count / 2});
       keys += fmt::format(R"(,"optional_outputs":[{}])", fmt::join(first_optional, output_names.end(), ","));
       output_names.erase(first_optional, output_names.end());
@@ -177,7 +180,7 @@ class JobGenerator {
     if (output_bytes > 0 && random_.draw_bool(hint_probability_)) keys += fmt::format(R"(,"disk":{})", output_bytes);
     if (random_.draw_bool(never_probability_)) {
       keys += R"(,"rerun":"never")";
-    } else if (random_.draw_bool(equivalent_probability_)) {
+    } else if (random_.draw_bool(has_random_presence ? 0.5 : equivalent_probability_)) {
       keys += R"(,"rerun":"equivalent")";
     }
     lines_.push_back(fmt::format(

@@ -74,11 +74,10 @@ void PromiseChecker::apply_stored_copy_record(const pb::StoredCopyRecord& record
                       record.job(), object);
   };
   const auto check_removal = [&](const std::string& url) {
-    if (world_.object_store.damaged_urls.contains(url)) {
-      if (url == old_url && job.protected_objects.contains(object))
-        job.protected_objects.at(object).has_intact_stored_copy = false;
-      return;
-    }
+    // The check below decides whether the scheduler may give up an intact copy.
+    if (url == old_url && job.protected_objects.contains(object))
+      job.protected_objects.at(object).has_intact_stored_copy = false;
+    if (world_.object_store.damaged_urls.contains(url)) return;
     // The record that changes or discards the bytes follows in the same batch.
     batch_end_checks_.push_back([=, this, &job, attempt = job.journaled.objects[object].attempt] {
       if (job.journaled.tasks[job.graph.get_producer(object)].is_stale) return;
