@@ -146,9 +146,13 @@ void handle_available_object(PolicyState& state, JobState& job, ObjectIndex obje
       return entry.home != holder && state.get_home(job, task) != kNone &&
              !state.core.get_worker(entry.home).has_present_replica(job.job.get_key(object));
     };
-    if (!needs_prefetch() || job.job.tasks[task].is_ready || job.job.tasks[task].may_be_skipped ||
-        job.job.get_row(task).state != TaskState::kPending)
+    if (job.job.tasks[task].is_ready || job.job.get_row(task).state != TaskState::kPending) continue;
+    const bool may_be_skipped = job.job.tasks[task].may_be_skipped;
+    if (std::exchange(entry.has_deferred_prefetches, may_be_skipped) || may_be_skipped) {
+      if (state.get_home(job, task) != kNone) request_prefetches(state, job, task);
       continue;
+    }
+    if (!needs_prefetch()) continue;
     // At powers of four, so that the time stays near linear in the inputs.
     ++entry.prefetch_count;
     if (std::has_single_bit(entry.prefetch_count) && std::countr_zero(entry.prefetch_count) % 2 == 0)

@@ -50,8 +50,9 @@ struct TaskPlacement {
   TimeUs exited_at = 0;             // Set while its outputs are being saved.
   bool is_planned = false;          // A plan has chosen its home with all inputs known.
   Stage stage = Stage::kNone;
-  bool has_left_part = false;  // Its consumers in that part may follow it.
-  bool is_oversized = false;   // Some worker has too little memory for it.
+  bool has_left_part = false;            // Its consumers in that part may follow it.
+  bool has_deferred_prefetches = false;  // An input has appeared while the task could still be skipped.
+  bool is_oversized = false;             // Some worker has too little memory for it.
 
   // `kind` without its bit for disk growth, which can change between a reservation and the assignment.
   DemandKind get_slot_kind() const { return kind / 2; }
