@@ -11,7 +11,6 @@
 #include "net/listener.h"
 #include "server/event_loop.h"
 #include "server/group_server.h"
-#include "server/huge_pages.h"
 #include "server/sampling.h"
 #include "server/single_announcer.h"
 #include "server/state_directory.h"
@@ -71,7 +70,6 @@ absl::Status run_scheduler(const ServerOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like one on a full disk.
   raise_descriptor_limit();
-  enable_huge_pages();
   const AsyncLogScope async_log;
   HANDOFF_ASSIGN_OR_RETURN(const Access access, read_access_file(options.access_path));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_state_directory(options.state_directory));
