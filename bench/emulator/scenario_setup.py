@@ -42,7 +42,7 @@ class Setup:
         if not path.exists():
             with path.with_suffix(".tmp").open("w") as stream:
                 generator = REPOSITORY / "bench" / script
-                subprocess.run([sys.executable, generator, "--program", "/bin/task", *words], stdout=stream, check=True)
+                subprocess.run([sys.executable, generator, "--program", "task", *words], stdout=stream, check=True)
             path.with_suffix(".tmp").rename(path)
         return path
 

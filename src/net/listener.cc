@@ -229,7 +229,7 @@ absl::StatusOr<std::vector<FileDescriptor>> bind_address(asio::io_context& io_co
 }  // namespace
 
 ListenerOptions get_scheduler_listener_options() {
-  return {.max_unauthenticated_count = 4096, .handshake_thread_count = std::clamp(count_usable_cpus() / 4, 1U, 8U)};
+  return {.max_unauthenticated_count = 4096, .handshake_thread_count = std::clamp(count_usable_cpus() / 4, 1U, 4U)};
 }
 
 Address choose_listen_address(const Address& public_address) {
