@@ -1,6 +1,7 @@
 #include "plan/serial_order.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 namespace handoff {
@@ -50,12 +51,25 @@ std::vector<TaskIndex> order_consumers_first(const DependencyGraph& dependencies
   return order;
 }
 
-// Returns, by object, the rank of the last task that writes or reads it.
+// Returns, by object, the rank of the last task that writes or reads it. What cannot be recomputed stays until none of
+// its consumers can rerun.
 std::vector<uint32_t> find_release_ranks(const JobGraph& graph, const std::vector<TaskIndex>& order) {
+  const auto is_irreplaceable = [&](TaskIndex task) {
+    return graph.get_settings(task).rerun == RerunMode::kNever && !graph.get_settings(task).is_kept;
+  };
+  const std::vector<TaskIndex> components = find_rerun_components(graph);
+  std::vector<uint32_t> component_ends(order.size());
+  for (uint32_t rank = 0; rank < order.size(); ++rank) component_ends[components[order[rank]]] = rank;
   std::vector<uint32_t> release_ranks(graph.get_object_count());
   for (uint32_t rank = 0; rank < order.size(); ++rank) {
-    for (const ObjectIndex output : graph.get_outputs(order[rank])) release_ranks[output] = rank;
-    for (const ObjectIndex input : graph.get_inputs(order[rank])) release_ranks[input] = rank;
+    const TaskIndex task = order[rank];
+    // A store can take such an object.
+    const bool holds_inputs = graph.get_settings(task).rerun != RerunMode::kNever && graph.get_store_url().empty();
+    for (const ObjectIndex output : graph.get_outputs(task)) release_ranks[output] = rank;
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      const bool is_held = holds_inputs && is_irreplaceable(graph.get_producer(input));
+      release_ranks[input] = std::max(release_ranks[input], is_held ? component_ends[components[task]] : rank);
+    }
   }
   return release_ranks;
 }
@@ -106,6 +120,28 @@ std::vector<TaskIndex> select_smallest_order(const JobGraph& graph, std::span<co
 }
 
 }  // namespace
+
+std::vector<TaskIndex> find_rerun_components(const JobGraph& graph) {
+  std::vector<TaskIndex> parents(graph.get_task_count());
+  std::iota(parents.begin(), parents.end(), 0);
+  const auto find_root = [&](TaskIndex task) {
+    while (parents[task] != task) task = parents[task] = parents[parents[task]];
+    return task;
+  };
+  for (TaskIndex task = 0; task < parents.size(); ++task) {
+    // An import needs nothing for its rerun, and a reference would join the whole job.
+    if (graph.get_settings(task).rerun == RerunMode::kNever || graph.get_settings(task).is_import) continue;
+    for (const ObjectIndex output : graph.get_outputs(task)) {
+      for (const TaskIndex consumer : graph.get_consumers(output)) {
+        const TaskIndex left = find_root(task);
+        const TaskIndex right = find_root(consumer);
+        parents[std::max(left, right)] = std::min(left, right);
+      }
+    }
+  }
+  for (TaskIndex& parent : parents) parent = parents[parent];  // Each parent precedes its task.
+  return parents;
+}
 
 std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, const DependencyGraph& dependencies,
                                            std::vector<TaskIndex> preferred_order) {

@@ -9,6 +9,10 @@
 
 namespace handoff {
 
+// Returns, by task, the lowest task to which outputs that can be recomputed connect it. A loss may rerun any task of
+// such a component until all have finished.
+std::vector<TaskIndex> find_rerun_components(const JobGraph& graph);
+
 // Without `disk` hints, returns the topological `preferred_order`. With them, a job whose depth-first order fits must
 // finish, so it returns that order unless another needs no more space. The depth-first order has the tasks without
 // consumers by index, each after the producers of its inputs.

@@ -252,8 +252,10 @@ void PromiseChecker::observe_space_wait(JobId id) {
   const std::string fit = describe_fit(job);
   // Minimal disks have the space for the peak, but not for another job, for what a hold keeps, or for reruns beside the
   // outputs of later tasks. describe_fit then computes what remains.
-  const bool has_other_bytes =
-      world_.scenario.jobs.size() > 1 || count_kept_bytes(job) > 0 || replicas_.count_affected_workers() > 0;
+  const bool has_rerun = std::ranges::any_of(job.journaled.tasks, [](const TaskRow& row) {
+    return row.rerun_count > 0 || (row.has_committed() && is_open(row.state));
+  });
+  const bool has_other_bytes = world_.scenario.jobs.size() > 1 || count_kept_bytes(job) > 0 || has_rerun;
   const bool may_lack_space = job.scenario.may_exceed_disks && (!job.scenario.has_minimal_disks || has_other_bytes);
   SIMULATION_EXPECT(may_lack_space && fit.empty(), "admission: job={} waits for space without end. {}", id, fit);
   job.awaits_larger_disks = true;

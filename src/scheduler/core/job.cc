@@ -1,33 +1,16 @@
 #include "scheduler/core/job.h"
 
 #include <algorithm>
-#include <numeric>
+#include "plan/serial_order.h"
 
 namespace handoff {
 namespace {
 
 void find_components(Job& job) {
-  const JobGraph& graph = *job.graph;
-  std::vector<TaskIndex> parents(graph.get_task_count());
-  std::iota(parents.begin(), parents.end(), 0);
-  const auto find_root = [&](TaskIndex task) {
-    while (parents[task] != task) task = parents[task] = parents[parents[task]];
-    return task;
-  };
-  for (TaskIndex task = 0; task < parents.size(); ++task) {
-    // An import needs nothing for its rerun, and a reference would join the whole job.
-    if (!job.can_rerun(task) || graph.get_settings(task).is_import) continue;
-    for (const ObjectIndex output : job.get_outputs(task)) {
-      for (const TaskIndex consumer : graph.get_consumers(output)) {
-        const TaskIndex left = find_root(task);
-        const TaskIndex right = find_root(consumer);
-        parents[std::max(left, right)] = std::min(left, right);
-      }
-    }
-  }
-  job.next_component_task.resize(parents.size());
-  for (TaskIndex task = 0; task < parents.size(); ++task) {
-    const TaskIndex root = find_root(task);
+  const std::vector<TaskIndex> roots = find_rerun_components(*job.graph);
+  job.next_component_task.resize(roots.size());
+  for (TaskIndex task = 0; task < roots.size(); ++task) {
+    const TaskIndex root = roots[task];
     job.tasks[task].component = root == task ? job.components.size() : job.tasks[root].component;
     if (root == task) job.components.emplace_back();
     job.next_component_task[task] = std::exchange(job.components[job.tasks[task].component].first_task, task);

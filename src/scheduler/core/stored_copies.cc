@@ -2,6 +2,7 @@
 
 #include "base/utf8.h"
 #include "scheduler/core/absences.h"
+#include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
 #include "scheduler/core/journal.h"
@@ -201,7 +202,10 @@ void spill_ahead(State& state) {
   for (Job* job : state.live_jobs | std::views::values) {
     // The first estimates are rough, and do not matter while the disks are empty.
     if (job->has_store() && admission.held_bytes > admission.capacity_bytes / 5) {
-      const int64_t peak_bytes = job->booking.in_order_bytes + job->booking.profile.get_peak(2 * job->tasks.size());
+      // A single hint may be too high, and no spill makes room for one that exceeds the disks.
+      DiskBooking& booking = job->booking;
+      const int64_t peak_bytes = booking.in_order_bytes + booking.profile.get_peak(2 * job->tasks.size()) -
+                                 static_cast<int64_t>(std::min(booking.max_output_bytes, kMaxDiskBytes));
       job->storage.serial_peak_bytes = std::max(job->storage.serial_peak_bytes, peak_bytes);
     }
     has_large_job |= exceeds_pool(state, *job);

@@ -10,6 +10,7 @@
 
 #include "graph_shapes.h"
 #include "job/job_file.h"
+#include "plan/serial_order.h"
 
 namespace handoff {
 namespace {
@@ -183,6 +184,22 @@ TEST(JobPlanTest, AssignsOneClassPerStage) {
     EXPECT_EQ(classes.size(), 1) << stage;
   }
   EXPECT_LE(PlannedJob(make_chains(1, 1000)).plan.class_count, 17);
+}
+
+TEST(JobPlanTest, SerialOrderCountsTheNeverOutputsThatARerunMayRead) {
+  const auto choose_order = [](const std::string& rerun_mode) {
+    const auto graph = compile_json_lines(R"({"name":"index","outputs":["o"],"disk":1,"command":"true"}
+{"name":"large","inputs":["index/o"],"outputs":["o"],"disk":6000,"command":"true"}
+{"name":"count","inputs":["index/o","fetch/o"],"outputs":["o"],"disk":1,"command":"true"}
+{"name":"fetch","outputs":["o"],"disk":2000,"command":"true","rerun":")" +
+                                          rerun_mode + R"("})")
+                           .value()
+                           .graph;
+    return choose_serial_order(*graph, build_dependency_graph(*graph), {0, 3, 2, 1});
+  };
+  EXPECT_THAT(choose_order("consistent"), testing::ElementsAre(0, 3, 2, 1));
+  // `count` may rerun until `large` has finished, so fetch/o would stay beside the output of `large`.
+  EXPECT_THAT(choose_order("never"), testing::ElementsAre(0, 1, 3, 2));
 }
 
 TEST(JobPlanTest, RandomGraphsHaveConsistentDeterministicPlans) {

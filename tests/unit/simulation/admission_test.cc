@@ -114,11 +114,12 @@ class AdmissionFixture : public testing::Test {
   }
 
   // Runs `job` on disks of 45 and 19 MB, and empties the first after 40 s.
-  SimulationResult run_with_loss_of_larger_disk(const JobScenario& job) const {
+  SimulationResult run_with_loss_of_larger_disk(const JobScenario& job, std::vector<Fault> faults = {}) const {
+    faults.push_back({40 * kSecond, FaultKind::kEmptyDisk, 0, kSecond});
     return run_simulation({.policy = get_policy(),
                            .workers = {{.disk_limit_bytes = 45 * kMegabyte}, {.disk_limit_bytes = 19 * kMegabyte}},
                            .jobs = {job},
-                           .faults = {{40 * kSecond, FaultKind::kEmptyDisk, 0, kSecond}},
+                           .faults = faults,
                            .deadline = 1000 * kSecond});
   }
 
@@ -322,7 +323,9 @@ TEST_P(AdmissionTest, JobWithAStoreDoesNotRestoreTheEvictedOutputOfAStaleTask) {
 {{"name":"wait","inputs":["stale/o",{}],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
 {{"name":"last","inputs":["stale/o","wait/o","root/large"],"disk":1,"command":["task","last"]}})",
                            add_downloads(2));
-  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0, kStoreKey));
+  // The outage keeps an early spill from saving `root/large`.
+  const SimulationResult result =
+      run_with_loss_of_larger_disk(take_job(0, 0, kStoreKey), {{0, FaultKind::kStoreOutage, 0, 41 * kSecond}});
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
   EXPECT_GE(result.job_statuses.at(0).rerun_count(), 2);
