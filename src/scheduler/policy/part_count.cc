@@ -70,6 +70,8 @@ double sum_output_bytes(const JobState& job, std::span<const TaskIndex> tasks) {
 double count_waves(const PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks) {
   // A wave lasts at least this many times the longest path from its tasks. Otherwise CPUs would idle between its steps.
   constexpr double kMinPathCount = 3;
+  // The share of a group's bytes that crosses workers only because of further parts.
+  constexpr double kAddedByteShare = 0.25;
   if (!job.model.has_sample(tasks.front()) || state.usable_cpus == 0) return 1;
   double path_seconds = 0;
   double cpu_seconds = 0;
@@ -84,8 +86,8 @@ double count_waves(const PolicyState& state, const JobState& job, std::span<cons
   const double worker_seconds = cpu_seconds * state.usable_worker_count / cpu_count;
   if (worker_seconds == 0 || state.risk.get_max_loss_rate() == 0) return 1;
   const double transfer_share = bytes / state.cluster.get_typical_link_rate() / worker_seconds;
-  // An output exists for half of its wave. In a wave of this length, losing it costs as much on average as moving it.
-  const double break_even_seconds = 2 * transfer_share / state.risk.get_max_loss_rate();
+  // An output exists for half of its wave. In a wave of this length, the losses cost as much as the further transfers.
+  const double break_even_seconds = 2 * kAddedByteShare * transfer_share / state.risk.get_max_loss_rate();
   const double wave_seconds = std::max(kMinPathCount * path_seconds, break_even_seconds);
   return std::max(1.0, std::round(job.open_cpu_seconds / cpu_count / wave_seconds));
 }
