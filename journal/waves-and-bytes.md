@@ -44,8 +44,9 @@ Nobody waits for data, so faster transfers gain nothing here. Repeated work and 
 
 A prototype on 0.5.0 multiplied each group's share of the workers by 4, which cut the peak from 9.1 to 6.0 TB. That constant fits one job. On `joint`, whose
 bytes are the limit, it would only add transfers. The rule now compares two costs. An output exists for about half of its wave, so its expected loss is half the
-wave times the loss rate. Splitting its group costs at most its transfer. The wave ends where the two are equal, and lasts at least three
-times the longest path. At the assumed 2% per hour, that is about 6,000 s for the night, and weeks for `full` on one-core machines, which keeps one wave.
+wave times the loss rate. Splitting its group further costs a quarter of its transfer. The wave ends where the two are equal, and lasts at least three
+times the longest path. At 0.5% per hour, that is about 6,000 s for the night. `full` on one-core machines keeps one wave. The tables below were made with
+the whole transfer and 2% per hour, which gives the same waves.
 
 Nothing is known at the first claims. So a group is split again when the first estimates say that it needs 1.5 times its workers.
 
