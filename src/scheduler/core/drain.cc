@@ -112,10 +112,11 @@ void check_drain(State& state, WorkerEntry& worker) {
   if (!worker.attempts.empty() || state.may_have_unprocessed_loss() || state.stall.is_last_resort ||
       has_storage_work(state, worker))
     return;
+  // A replica that is being read cannot go, so the others need no look yet.
+  if (worker.outgoing.transfer_count > 0) return;
   const DepartureEffect effect = get_worst_departure_effect(state, worker);
   if (effect == DepartureEffect::kMissingCopy) {
-    if (worker.outgoing.transfer_count == 0 && worker.waiting_copies.empty() && state.now >= worker.next_drain_scan_at)
-      queue_replicas(state, worker);
+    if (worker.waiting_copies.empty() && state.now >= worker.next_drain_scan_at) queue_replicas(state, worker);
     return;
   }
   // No copy of a protected output is deleted. A worker that does not have to exit keeps serving it.

@@ -76,12 +76,11 @@ double LossHistory::get_exit_rate(bool is_ephemeral, double excluded_count) cons
   return rate;
 }
 
-double LossHistory::get_burst_share() const {
-  // The prior counts as one loss. The minimum stands for a second loss before the copies of the first are replaced.
-  constexpr double kPriorShare = 0.03;
-  constexpr double kMinShare = 0.005;
+double LossHistory::get_burst_share(double prior_share) const {
+  // The minimum stands for a second loss before the copies of the first are replaced.
+  constexpr double kMinShare = 0.002;
   constexpr double kMaxShare = 0.5;
-  double share = kPriorShare;
+  double share = prior_share;
   double loss_count = 1;
   for (const auto& memories : sums_) {
     share += memories.back().burst_share;

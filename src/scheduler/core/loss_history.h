@@ -30,8 +30,9 @@ class LossHistory {
   double get_loss_rate(bool is_ephemeral) const;
   // The rate of losses and notices together, as if `excluded_count` of them had not happened.
   double get_exit_rate(bool is_ephemeral, double excluded_count) const;
-  // The probability that a given other worker is lost in the same burst as a lost one.
-  double get_burst_share() const;
+  // The probability that a given other worker is lost in the same burst as a lost one. `prior_share` has the weight
+  // of one loss.
+  double get_burst_share(double prior_share) const;
 
  private:
   struct Sums {

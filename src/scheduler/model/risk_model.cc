@@ -32,19 +32,22 @@ double RiskModel::get_loss_rate(std::span<const WorkerIndex> holders) const {
 
 void RiskModel::advance_time(double seconds, double campaign_seconds) {
   // Whatever the history says, a worker is assumed to be lost at this rate, and with this probability in one campaign.
-  constexpr double kMinRate = 0.02 / 3600;
-  constexpr double kMinCampaignHazard = 0.01;
+  constexpr double kMinRate = 0.005 / 3600;
+  constexpr double kMinCampaignHazard = 0.02;
   constexpr double kMinCampaignSeconds = 60;
-  // Ephemeral workers are mostly those that a provider may take back.
-  constexpr double kEphemeralFactor = 2;
-  constexpr double kZoneShare = 0.5;
+  // A provider may take ephemeral workers back, and users state zones because those fail.
+  constexpr double kEphemeralFactor = 8;
+  constexpr double kZoneFactor = 4;
+  // The priors of the probability that a second worker is lost with a first.
+  constexpr double kPersistentBurstShare = 0.002;
+  constexpr double kEphemeralBurstShare = 0.03;
   const LossHistory& history = core_.get_loss_history();
   const double min_rate = std::max(kMinRate, kMinCampaignHazard / std::max(campaign_seconds, kMinCampaignSeconds));
-  loss_rates_ = {std::max(min_rate, history.get_loss_rate(/*is_ephemeral=*/false)),
-                 std::max(kEphemeralFactor * min_rate, history.get_loss_rate(/*is_ephemeral=*/true))};
+  zone_loss_rate_ = has_zones_ ? kZoneFactor * min_rate : 0;
+  loss_rates_ = {std::max(min_rate + zone_loss_rate_, history.get_loss_rate(/*is_ephemeral=*/false)),
+                 std::max(kEphemeralFactor * min_rate + zone_loss_rate_, history.get_loss_rate(/*is_ephemeral=*/true))};
   max_loss_rate_ = std::max({min_rate, has_workers_[0] ? loss_rates_[0] : 0, has_workers_[1] ? loss_rates_[1] : 0});
-  zone_loss_rate_ = kZoneShare * min_rate;
-  burst_share_ = history.get_burst_share();
+  burst_share_ = history.get_burst_share(has_workers_[1] ? kEphemeralBurstShare : kPersistentBurstShare);
   cumulative_hazard_ += seconds * max_loss_rate_;
 }
 

@@ -6,19 +6,34 @@ namespace {
 // An object with copies on this many workers gets no further one.
 constexpr size_t kMaxCopyCount = 6;
 
-// The price of a copy is the time for which it takes a link.
+double get_cpus_per_worker(const PolicyState& state) {
+  return static_cast<double>(state.usable_cpus + 1) / (state.usable_worker_count + 1);
+}
+
+// Returns the time that one worker would have needed for the job's attempts so far.
+double estimate_task_seconds(const PolicyState& state, const Job& job) {
+  return to_seconds(static_cast<TimeUs>(job.totals.task_time_us())) / get_cpus_per_worker(state);
+}
+
+// Returns the price of a copy: the time for which it takes a link. That weighs more the more the links limit the job,
+// because the copy then delays inputs at both of its ends.
 double get_copy_seconds(const PolicyState& state, const Job& job, ObjectIndex object) {
   constexpr double kOverheadSeconds = 1e-3;
-  return static_cast<double>(job.get_size(object)) / state.cluster.get_typical_link_rate() + kOverheadSeconds;
+  constexpr double kMaxCongestionFactor = 12;
+  const double link_rate = state.cluster.get_typical_link_rate();
+  const double link_seconds = static_cast<double>(job.totals.bytes_written()) / link_rate;
+  const double link_share = link_seconds / std::max(link_seconds + estimate_task_seconds(state, job), 1e-9);
+  return static_cast<double>(job.get_size(object)) / link_rate * (1 + kMaxCongestionFactor * link_share * link_share) +
+         kOverheadSeconds;
 }
 
 // Returns the time that a worker would spend on rerunning `task` and the ancestors whose outputs are gone by then.
 double estimate_recompute_seconds(const PolicyState& state, const JobState& job, TaskIndex task) {
-  const double cpus_per_worker = static_cast<double>(state.usable_cpus + 1) / (state.usable_worker_count + 1);
   const double cpu_seconds = job.job.get_row(task).run_time_ms / 1e3 * job.job.graph->get_settings(task).cpus;
   // The outputs of a rerun cross the network about once.
-  const double own_seconds = cpu_seconds / cpus_per_worker + static_cast<double>(job.job.get_row(task).output_bytes) /
-                                                                 state.cluster.get_typical_link_rate();
+  const double own_seconds =
+      cpu_seconds / get_cpus_per_worker(state) +
+      static_cast<double>(job.job.get_row(task).output_bytes) / state.cluster.get_typical_link_rate();
   double sum_seconds = 0;
   double max_seconds = 0;
   TaskIndex previous = kNone;
@@ -30,7 +45,7 @@ double estimate_recompute_seconds(const PolicyState& state, const JobState& job,
   }
   // Ancestors that several inputs share are counted repeatedly, so the sum is limited by all work so far.
   const double total_seconds =
-      to_seconds(static_cast<TimeUs>(job.job.totals.task_time_us())) / cpus_per_worker +
+      estimate_task_seconds(state, job.job) +
       static_cast<double>(job.job.totals.bytes_transferred()) / state.cluster.get_typical_link_rate();
   return own_seconds + std::min(sum_seconds, std::max(max_seconds, total_seconds));
 }
@@ -151,8 +166,8 @@ class CopyChooser {
   double get_free_share(WorkerIndex index, const Output& output) const {
     constexpr double kMinShare = 0.25;
     constexpr double kMinKeptShare = 0.01;
-    state_.commands.count_lookups(1);
     if (index == kNone || !state_.workers[index].is_usable) return 0;
+    state_.commands.count_lookups(1);
     const WorkerEntry& worker = state_.core.get_worker(index);
     const Download* download = worker.find_download(job_.job.get_key(output.object));
     if (worker.replicas.contains(job_.job.get_key(output.object)) && (download == nullptr || download->source != kNone))
@@ -213,9 +228,8 @@ class CopyChooser {
 
   // Returns the worker on which a copy gains the most beyond its price. `stake` is the expected loss per unit of rate.
   Target choose_target(const Output& output, double rate, double stake, double price_seconds) {
-    // The copies of one worker's outputs go to the same few peers. Their reruns share ancestors, so one burst that
-    // takes many of them costs less than many bursts that take one each.
-    const uint64_t seed = mix_bits(job_.job.plan->task_groups[task_]) + output.holders.front();
+    // The outputs of one task go to the same worker. Spread over many, some would be lost in nearly every burst.
+    const uint64_t seed = job_.job.get_key(task_);
     HolderSet holders = output.holders;
     holders.push_back(kNone);
     Target best;

@@ -152,7 +152,7 @@ TEST(LossHistoryTest, LearnsRatesPerKindAndKeepsThemInItsRecord) {
   restored.decode(record);
   EXPECT_NEAR(restored.get_loss_rate(/*is_ephemeral=*/true) * 3600, 0.1, 0.001);
   EXPECT_EQ(restored.get_loss_rate(/*is_ephemeral=*/false), 0);
-  EXPECT_NEAR(restored.get_burst_share(), 0.09, 0.01);
+  EXPECT_NEAR(restored.get_burst_share(/*prior_share=*/0.03), 0.09, 0.01);
 }
 
 TEST_F(LossEvidenceTest, UsualRateSurvivesARestart) {
