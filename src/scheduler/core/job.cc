@@ -1,6 +1,7 @@
 #include "scheduler/core/job.h"
 
 #include <algorithm>
+#include "base/populate.h"
 #include "plan/serial_order.h"
 
 namespace handoff {
@@ -128,8 +129,8 @@ void reduce_inputs(Job& job, TaskIndex task) {
 
 void derive_job_tables(Job& job) {
   const JobGraph& graph = *job.graph;
-  job.tasks.resize(graph.get_task_count());
-  job.objects.resize(graph.get_object_count());
+  resize_and_populate(job.tasks, graph.get_task_count());
+  resize_and_populate(job.objects, graph.get_object_count());
   job.arrays.resize(graph.get_array_count());
   find_components(job);
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {

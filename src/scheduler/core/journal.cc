@@ -241,8 +241,21 @@ bool apply_record(State& state, const pb::JournalRecord& record, std::shared_ptr
 }
 
 // Concatenated batches parse as one, so a snapshot is encoded a few records at a time.
+// A string that grows by doubling holds its bytes twice for a moment, which would set the scheduler's peak memory.
+void reserve_rows(const Job& job, std::string* snapshot) {
+  constexpr size_t kTaskRowBytes = 64;
+  constexpr size_t kObjectRowBytes = 40;
+  size_t size_bytes = snapshot->size();
+  for (TaskIndex task = 0; !job.journaled.objects.empty() && task < job.journaled.tasks.size(); ++task) {
+    if (job.get_row(task).attempt_count > 0)
+      size_bytes += kTaskRowBytes + kObjectRowBytes * job.get_outputs(task).size();
+  }
+  snapshot->reserve(size_bytes);
+}
+
 void encode_job(const Job& job, std::string* snapshot) {
   constexpr int kRecordsPerChunk = 1024;
+  reserve_rows(job, snapshot);
   const JournaledJob& journaled = job.journaled;
   pb::JournalBatch batch;
   const auto append_full_chunk = [&] {
