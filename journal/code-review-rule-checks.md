@@ -14,8 +14,9 @@ It also made the edits in the first table, which nobody else has reviewed.
 | `8a13b32a` | `IrreplaceableOutputAwaitsASuspendedReceiver` was deleted | No test had a second holder that is suspended | `NeverOutputIsNotSavedWhileItsOnlyReceiverIsSuspended`, over three absence timeouts |
 | `bf6bbc6f` | The tests of `reruns_log_readers` were deleted | Any change of a flag that stored jobs still have | `log_readers_test.cc` |
 
-The first edit assumed that minimal disks suffice after any loss. They are sized for a run without one, and 5 of 3,000 seeds waited with a remaining peak above
-the disk limit. So after a fault of a worker, the checker now judges such a wait by that remaining peak, as the guarantee does.
+The first edit made 5 of 3,000 seeds fail. That was first put down to losses, and the check was relaxed for any fault of a worker. The guess was wrong: the
+[choice of the serial order](protected-objects.md#the-serial-order) was at fault. Now only a job with a rerun is judged by its remaining peak, as in the guarantee,
+because minimal disks are sized for a run without one.
 
 **The bug.** One worker without the mount of a `file://` store, or two, made the scheduler give up the only copy of a `never` output within
 0.2 s. It now [retries for the absence timeout](stored-copies.md). `test_unmounted_store.py` fails without that. A mount that is missing for longer

@@ -8,7 +8,8 @@ Only a stall wrote replicas to the store, and a stall starts one task at a time.
 
 A job spills early if its serial order needs over four fifths of the pool, where admission stops starting tasks ahead of that order, and more than the
 largest disk, which is the most that the guarantees call fitting. The peak counts only what the order itself holds. What tasks have written ahead of it fills any
-disks, and says nothing about the job. The highest peak is remembered in bytes and not as a flag: spills lower the present peak, and a flag that was set while
+disks, and says nothing about the job. The largest object or hint does not count, because one hint that was too high made a job spill. The tables precede that
+change, after which `cohort` on 600 and 200 MB and `compute` on 500 and 250 MB took 94, 96, 127 and 240 s. The highest peak is remembered in bytes and not as a flag: spills lower the present peak, and a flag that was set while
 the first workers joined would have stayed set on the full fleet.
 
 ## Measurements

@@ -63,3 +63,12 @@ ancestors at once.
 200,000 tasks on 10,000 emulated workers hung, because counting the durable copies of a reference visited all of its holders, once per holder. On a
 prototype, an index cut that turn from 14 s to 0.4 s. Here the durable holders are a prefix of `Object::holders`, which costs four bytes per object. In a run of that size on a busy machine,
 the longest turn took 0.5 s and no worker was disconnected. That run was stopped after 200 s, before the job had ended.
+
+## The serial order
+
+Admission booked a protected object until no rerun can read it, but the choice among the serial orders still released it after its last reader. So it took an
+order for as small as the depth-first one although it ran a large task last, beside all of those objects, and a job that fits waited without end. The choice now
+uses the same components as the booking. That ended the waits of seed 2065 of `--imports --minimal-disks` and of four seeds among the first 3,000 of `--minimal-disks`.
+
+The other waits without a store remain. In each, the only space holds a needed last copy or a protected one, so ending the wait would break promise 3.
+Such a job says why within a lease, and names the job that holds the most.
