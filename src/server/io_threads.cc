@@ -10,7 +10,7 @@ IoThreads::IoThreads(Inbox& inbox, uint64_t cluster_id, TimeUs read_interval_us)
   while (shards_.size() < thread_count) {
     Shard& shard = shards_.emplace_back(inbox, cluster_id);
     shard.thread.start("io", [&shard, read_interval_us](asio::io_context& io_context) {
-      io_context.run_one_for(std::chrono::microseconds(read_interval_us));
+      io_context.run_for(std::chrono::microseconds(read_interval_us));
       TimeUs poll_start_us = get_time_us();
       while (io_context.poll_one() > 0) poll_start_us = get_time_us();
       shard.read_time_us = poll_start_us;

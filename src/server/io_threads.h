@@ -16,7 +16,7 @@ namespace handoff {
 // without the event loop's help. Thread-safe, except for add_connection.
 class IoThreads {
  public:
-  // An idle thread shows every `read_interval_us` that it has no unread input. `inbox` must outlive this object.
+  // Each thread checks every `read_interval_us` that it has no unread input. `inbox` must outlive this object.
   IoThreads(Inbox& inbox, uint64_t cluster_id, TimeUs read_interval_us);
   // Closes the inbox, tries once to send the frames that were released, and closes the connections.
   ~IoThreads();
