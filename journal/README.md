@@ -46,6 +46,7 @@ describes the present.
 | [rollback](rollback.md) | Reruns that change bytes |
 | [absent-outputs](absent-outputs.md) | Scatters and gates that tasks decide, in a static graph |
 | [heartbeats](heartbeats.md) | Keeping leases while the scheduler is saturated |
+| [io-threads](io-threads.md) | Connections outside the event loop, leases across a restart, and the cost of a restore |
 
 ## Workers
 
@@ -243,7 +244,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-helper-waits-for-shell](bug-helper-waits-for-shell.md) | `tail --pid $$ &` never ended |
 | [bug-hold-drops-saving-output](bug-hold-drops-saving-output.md) | A held job dropped the output of a task that was saving |
 | [bug-hung-disk-evicts-member](bug-hung-disk-evicts-member.md) | A member left its generation while its disk hung |
-| [bug-idle-connections-lock-out-peers](bug-idle-connections-lock-out-peers.md) | Idle connections without the secret lock peers out (open) |
+| [bug-idle-connections-lock-out-peers](bug-idle-connections-lock-out-peers.md) | Idle connections without the secret lock peers out |
 | [bug-idle-timeout-deletes-last-copies](bug-idle-timeout-deletes-last-copies.md) | Idle workers left with the last copies of results |
 | [bug-idle-worker-without-scheduler](bug-idle-worker-without-scheduler.md) | An idle worker waited for the scheduler without a limit |
 | [bug-ignored-column-exempts-path](bug-ignored-column-exempts-path.md) | `--ignore-env COLUMN` exempted another column with the same path |

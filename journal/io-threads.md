@@ -37,6 +37,10 @@ fifths of that were scans of all workers in every tick.
 
 The estimate of 1.4 times the rate was made for 4,000 workers, where system calls are a larger share.
 
+A small job pays for the further wake-ups. The control workload (4,001 tasks on 8 real workers) took 4.28 s instead of 4.13 s, the medians of four
+alternating runs, and the scheduler's CPU time per task rose from 114 to 170 µs. Serving up to 100 connections with one thread then lowered it from 227
+to 196 µs on a later commit, with the same makespan. Eight handshake threads took 32 file descriptors, and broke two tests' bound on them; there are at most four.
+
 ## The listener evicted its own work
 
 Beyond its limit of handshakes, the listener closed the oldest after 500 ms. It accepted 256 connections for every 128 that it
@@ -63,6 +67,13 @@ on the busy machine about half of 4,000 leases lapsed before it. Now the `Hello`
 first few workers took most of each turn, and 4,000 workers got about 110 `Welcome` messages per second. They now get up to 60 ms per turn
 beside the budget of the reports.
 
+On a quiet machine of 32 cores, before the two changes of the last paragraphs, one run each:
+
+| Event | Lapsed leases | Tasks/s before | Recovery to 90% |
+|---|--:|--:|---|
+| Restart with 10,000 workers and 200,000 tasks | 0 | 818 | 12 s |
+| Failover with 4,000 workers and 2 million tasks | 0 | 7,836 | None within 75 s. The rate stayed at 60% while the policy chose new homes and moved 17 TB |
+
 The simulator handles a `Hello` at once, so it does not exercise renewals. Unit tests cover both ends, and a fault test blocks a real restore for three leases.
 
 ## The restore
@@ -74,7 +85,7 @@ and no function above a tenth.
 |---|---|
 | Allocate large arrays with `MADV_POPULATE_WRITE` | 0.7 s per GB instead of 1.5 to 2.4 s, in a small loop. Four or eight threads gained little more |
 | That for the graph, and no shift of the file's bytes after its header | 11.6 to 8.9 s of CPU time |
-| Count a task's command only if a bound is exceeded | 0.4 s |
+| That for the core's tables, and counting a task's command only if a bound is exceeded | 0.7 s by the profile. One run took 9.2 s, so the gain is within the noise |
 | Compute the CRC on four threads | Divides 0.4 s |
 | Load, parse and plan all graphs beside the replay | The shorter of the two, which is the replay: 0.2 s at a job's start |
 | Huge pages for all of jemalloc | Worse: 9.3 s of system time instead of 4.1 s, because fresh memory is costly on this virtual machine |
@@ -84,7 +95,8 @@ and no function above a tenth.
 
 | Change | Gain by itself, at 2 million tasks |
 |---|---|
-| Write a graph or a snapshot without copying it, and free a submitted graph's bytes once they are stored | The peak of a submit fell from 3.9 to 2.7 GiB |
+| Write a graph or a snapshot without copying it, and free a submitted graph's bytes once they are stored | The peak of a submit fell from 3.9 GiB to 2.7 and 3.2 GiB in two runs. It depends on which of storing and planning ends first |
+| Reserve a snapshot's buffer | Not measured. The buffer no longer holds its bytes twice while it doubles |
 | 48 bytes per object instead of 56, with bit-fields | Dropped: 150 MB by calculation, and every use of those counts would have needed care |
 
 The rest of a job's 2.7 GiB is its graph with indexes (1.1 GiB) and the core's table of objects. Halving it needs a graph that stays in its
