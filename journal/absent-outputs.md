@@ -31,3 +31,9 @@ The figures in this table were made on prototypes of 0.5.0.
 
 The core allowed the deletion of superseded replicas only while an attempt of their producer was assigned. A task that had run and is skipped
 after a rollback has no attempt, so the check aborted in 3 of the first 200 seeds with holds and exports. The first 600 seeds without them had not reached that case.
+
+A planted bug that lets an equivalent rerun change the width survived 600 seeds, because presence was rarely random. Now it is random for half of the
+tasks with optional outputs, and seed 76 catches the bug.
+
+Not prefetching for a task that may be skipped also lost the prefetches of one that then passed its gate: 71.5 s instead of under 65 s in
+a simulated job. The policy now requests them when the gate's output appears.

@@ -191,12 +191,14 @@ void PromiseChecker::check_unadmitted_attempt(JobHistory& job, TaskIndex task, c
   const std::string subject =
       fmt::format("admission: the outputs of job={} task={} are discarded", job.journaled.id, task);
   SIMULATION_EXPECT(job.graph.get_settings(task).disk_hint_bytes == 0, "{} despite its disk hint", subject);
-  // Every attempt of a simulated task writes the same sizes, so the first discard has shown them.
-  SIMULATION_EXPECT(job.unadmitted_tasks.insert(task).second, "{} twice", subject);
-  uint64_t held_bytes = sum_over_live_jobs(count_held_bytes);
-  for (const auto& [object, content] : *attempt.outputs) {
-    held_bytes += content.size_bytes * (job.get_rerun_mode(task) == RerunMode::kNever ? 2 : 1);
-  }
+  uint64_t output_bytes = 0;
+  for (const auto& [object, content] : *attempt.outputs) output_bytes += content.size_bytes;
+  // A discard shows the size, which a later attempt exceeds only by writing an output that was absent.
+  const auto earlier = job.unadmitted_bytes.find(task);
+  SIMULATION_EXPECT(earlier == job.unadmitted_bytes.end() || output_bytes > earlier->second, "{} twice", subject);
+  job.unadmitted_bytes[task] = output_bytes;
+  const uint64_t held_bytes =
+      sum_over_live_jobs(count_held_bytes) + output_bytes * (job.get_rerun_mode(task) == RerunMode::kNever ? 2 : 1);
   const uint64_t disk_limit_bytes = std::max(find_largest_disk(job, {}), get_smallest_disk(world_.scenario));
   SIMULATION_EXPECT(2 * held_bytes > disk_limit_bytes, "{} with held_bytes={} and disk_limit_bytes={}", subject,
                     held_bytes, disk_limit_bytes);

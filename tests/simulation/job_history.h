@@ -90,11 +90,11 @@ struct JobHistory {
   ContentMap collected_results;
   std::map<TaskIndex, TimeUs> rerun_commit_times;  // When each task's latest rerun was committed.
   std::map<TaskIndex, TimeUs> discard_times;
-  std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.
-  std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again.
-  std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
-  std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
-  std::set<TaskIndex> rewritten_tasks;          // Their stored outputs have yielded to their reruns.
+  std::map<ObjectIndex, TimeUs> release_times;     // When each object last stopped being needed.
+  std::map<ObjectIndex, TimeUs> reuse_times;       // When it was needed again.
+  std::set<ObjectIndex> reopened_objects;          // Unneeded after the turn's last commit, or at its start.
+  std::map<TaskIndex, uint64_t> unadmitted_bytes;  // Of the task's last outputs that were discarded for space.
+  std::set<TaskIndex> rewritten_tasks;             // Their stored outputs have yielded to their reruns.
   // The irreplaceable objects that have had two copies or a stored one, in this job or in the one that it took over.
   // Each has the copies of the last turn in which that was so.
   struct Copies {
