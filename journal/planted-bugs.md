@@ -84,7 +84,7 @@ All ten are caught within 3,000 seeds at `269a22c`.
 
 ### Added for protected objects
 
-All five are caught within 300 seeds at `68da9153`.
+All six are caught within 300 seeds: the first five at `68da9153`, and the last at `4aa9a4b8`.
 
 | Bug | First failing seed | Report |
 |---|---|---|
@@ -93,6 +93,7 @@ All five are caught within 300 seeds at `68da9153`.
 | `both_copies_ephemeral` | 125 (`--policy=hostile`) | promise 3: the scheduler deletes (job=1 object=91 attempt=1) on w3, which leaves unprotected copies on the workers 2,1 |
 | `held_never_output_evicted` | 14 (`--hold`) | promise 3: the scheduler deletes (job=2 object=30 attempt=3) on w1, which leaves unprotected copies on the workers 0 |
 | `never_commit_rolled_back` | 1 (`--policy=hostile`) | promise 3: the commit of job=1 task=18 with rerun=never is undone |
+| `never_task_repeated_at_once` | 1 (`--hold`) | promise 5: (job=2 task=20 attempt=1) has rerun=never and is discarded although its worker may have the outputs |
 
 ## What was missed at first
 
