@@ -125,22 +125,24 @@ enum class Suitability : uint8_t {
   kLifetimeTooShort,
 };
 
-// Returns the lifetime that a task needs because an attempt of it has already outlasted its estimate, or 0. It doubles
-// with each such attempt, up to what the longest-lived worker offers.
-double get_overrun_seconds(const PolicyState& state, const JobState& job, TaskIndex task) {
+// Returns the lifetime that a worker needs for a task that is expected to take `seconds` on it. After an attempt that
+// has ended with its worker, that is at least twice that attempt's time, but no more than the longest-lived worker
+// offers.
+double get_required_lifetime(const PolicyState& state, const JobState& job, TaskIndex task, double seconds) {
   constexpr double kMaxLifetimeShare = 0.9;
-  const double seconds = to_seconds(state.core.get_interrupted_run_time(job.job.get_key(task)));
-  if (seconds <= job.model.get_run_seconds(task)) return 0;
+  const double interrupted_seconds = to_seconds(state.core.get_interrupted_run_time(job.job.get_key(task)));
+  if (interrupted_seconds == 0) return seconds;
+  seconds = std::max(seconds, 2 * interrupted_seconds);
   const WorkerIndex last_worker = state.risk.get_last_worker();
-  return last_worker == kNone ? 2 * seconds
-                              : std::min(2 * seconds, kMaxLifetimeShare * state.get_lifetime_seconds(last_worker));
+  return last_worker == kNone ? seconds
+                              : std::min(seconds, kMaxLifetimeShare * state.get_lifetime_seconds(last_worker));
 }
 
 Suitability get_suitability(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
   const double run_seconds = job.model.get_run_seconds(task);
   const double seconds = state.cluster.get_slowdown(worker) * run_seconds;
   if (state.core.get_worker(worker).lifetime_end &&
-      std::max(seconds, get_overrun_seconds(state, job, task)) > state.get_lifetime_seconds(worker))
+      get_required_lifetime(state, job, task, seconds) > state.get_lifetime_seconds(worker))
     return Suitability::kLifetimeTooShort;
   return seconds > state.get_horizon_seconds() + 2 * run_seconds ? Suitability::kTooSlow : Suitability::kSuitable;
 }
@@ -193,7 +195,10 @@ class Dispatcher {
         if (candidate.queue != nullptr) return move_task(state_, job, task, kNone), true;
         // Unlike the tasks behind it in the shared queue, it suits few workers, so it must not stay at the head.
         if (const WorkerIndex last = state_.risk.get_last_worker();
-            last != kNone && state_.workers[last].is_usable && get_overrun_seconds(state_, job, task) > 0 &&
+            last != kNone && state_.workers[last].is_usable &&
+            state_.core.get_interrupted_run_time(job.job.get_key(task)) > 0 &&
+            2 * get_required_lifetime(state_, job, task, job.model.get_run_seconds(task)) >
+                state_.get_lifetime_seconds(last) &&
             state_.core.get_worker(last).can_fit(demand) &&
             get_suitability(state_, job, task, last) != Suitability::kLifetimeTooShort)
           return move_task(state_, job, task, last), true;

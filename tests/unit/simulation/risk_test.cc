@@ -126,18 +126,18 @@ TEST(RiskTest, DrainSavesWholeTasks) {
   EXPECT_LE(run_job(make_gather_job(30, 6, 20'000'000), scenario).job_statuses.at(0).rerun_count(), 17);
 }
 
-// The long task has the class of the short ones, and only a worker in the first sixth of its time can end it.
+// The long task has the class of the short ones, and only a worker in the first third of its time can end it.
 TEST(RiskTest, TaskThatOutlastsItsEstimateReachesAWorkerOnWhichItCanEnd) {
   std::string text;
-  for (int index = 0; index < 600; ++index)
-    text += make_task(fmt::format("step/{}", index), index == 30 ? 500 : 20, "");
+  for (int index = 0; index < 100; ++index)
+    text += make_task(fmt::format("step/{}", index), index == 61 ? 450 : 20, "");
   Scenario scenario = {.drain_timeout_us = 2 * kSecond};
   for (int index = 0; index < 40; ++index) {
-    scenario.workers.push_back({.start_time = std::max(0, index - 5) * 100 * kSecond,
-                                .time_limit_us = std::min(index + 1, 6) * 100 * kSecond,
+    scenario.workers.push_back({.start_time = std::max(0, 100 * index - 550) * kSecond,
+                                .time_limit_us = std::min(100 * (index + 1), 650) * kSecond,
                                 .is_ephemeral = true});
   }
-  EXPECT_LE(run_job(text, scenario).job_statuses.at(0).attempt_count(), 600 + 30);
+  EXPECT_LE(run_job(text, scenario).job_statuses.at(0).attempt_count(), 102);
 }
 
 }  // namespace
