@@ -121,3 +121,23 @@ the last third of the night runs step by step instead of batch by batch. That ph
 
 Waves of two paths instead of three changed neither `spot` (1.140 against 1.138) nor `zone` (1.217 against 1.215). In `zone`, the lost batch had only 37 calls left to lose, and they
 needed 348 of its 375 aligners again. A batch stays open until its slowest part ends, because idle workers claim new parts instead of paying bytes to help.
+
+## The result
+
+These runs use seeds that no choice used, and include the new model of risk with its lower priors.
+
+| `steady`, seeds 21, 22, 23 | 0.5.0's policy | Afterwards | Goal |
+|---|---|---|---|
+| Ratio | 1.096, 1.129, 1.114 | 1.095, 1.112, 1.102 | 1.10 |
+| Moved | 2.15, 1.81, 2.79 | 0.70, 0.69, 0.69 | 0.8 |
+| Peak, TB | 10.7, 10.5, 11.3 | 4.2, 4.2, 4.5 | |
+| The simulator's CPU time, s | 113, 211, 131 | 40, 39, 40 | 60 |
+
+What remains of the ratio is the tail, 7.5 to 9.0% of the CPUs' time, and 1.2% in idle slots before it. `spot` with seed 21 took 1.121, with 2.4% repeated, 3.24 moved and 86 CPU seconds.
+One verified run of `steady` on real processes took 1.128 and moved 0.54, on a machine with a load of about 100 and before the last two changes of the waves and the priors.
+
+**`three-zones` misses its goal** of 0.2 bytes across zones per byte written. Without copies, the placement sends 0.13. With copies at eight times their price it is 0.24. The copies that
+protect against the loss of a zone make it 0.67. Nothing tells this night from `zone` before the loss, so the two goals exclude each other under these rules.
+
+On the suites with seeds from 301, makespans over 0.5.0's were 1.004 for `standard`, 0.998 for `zones` and 1.002 for 40 random pipelines, of which two took 1.12 and 1.19. `fleet` took 1.22 on those two
+seeds, and 0.96 to 1.04 on four graphs with ten seeds each.
