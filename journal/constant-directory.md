@@ -30,3 +30,14 @@ jobs that used to finish. So the third attempt is the first without a namespace.
 
 A namespace is kept with its idle sandbox, so a short task only calls `setns`. It is replaced when a task has mounted something in it, when the worker's
 mounts have changed, because those need not propagate, and when `/var/opt` has changed.
+
+The table has the CPU seconds of a worker with 8 CPUs and of its tasks, for 4,001 small tasks. They are medians of five alternating runs on a machine with
+a load of about 60, where single runs differed by up to 14% and the wall times by a factor of two.
+
+| Tasks | Before | After |
+|---|--:|--:|
+| `echo a > out/x`, and the worker is root | 15.5 | 16.3 |
+| The same, with a user namespace | 16.0 | 15.9 |
+| `install -d -m700 out out/x`, whose sandbox cannot be reused, as root | 20.7 | 25.0 |
+
+So a new namespace costs about 1 ms. A task pays that if its predecessor in the sandbox has failed or has run for over a second.

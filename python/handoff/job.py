@@ -62,6 +62,13 @@ def _to_argument_list(command: object) -> object:
     return [command] if isinstance(command, os.PathLike) else command
 
 
+def _resolve_image(image: object) -> object:
+    """Makes a path absolute, because the job file is written to another directory."""
+    if isinstance(image, os.PathLike) or (isinstance(image, str) and image and "://" not in image):
+        return Path(os.fsdecode(image)).absolute()
+    return image
+
+
 def _convert_arguments(owner: str, arguments: Mapping[str, Any]) -> dict[str, Any]:
     """Returns the JSON values of the arguments that are not None. An error names `owner` and the argument."""
     values = {}
@@ -105,6 +112,7 @@ class Job:
         env: Mapping[str, str] | None = None,
         external: Mapping[str, str | os.PathLike[str]] | None = None,
         store: str | Literal[False] | None = None,
+        container: str | os.PathLike[str] | Literal[False] | None = None,
     ) -> None:
         keys = {
             "name": name,
@@ -113,6 +121,7 @@ class Job:
             "hold_on_failure": hold_on_failure,
             "env": env,
             "store": store,
+            "container": _resolve_image(container),
         }
         self._keys = _convert_arguments(f"job {name!r}", keys)
         self._files: dict[str, str] = {}
@@ -157,6 +166,7 @@ class Job:
         env: Mapping[str, str] | None = None,
         rerun: Literal["consistent", "equivalent", "never"] | None = None,
         wrapper: str | os.PathLike[str] | Iterable[str] | None = None,
+        container: str | os.PathLike[str] | Literal[False] | None = None,
         keep_logs: bool | None = None,
         copy_inputs: bool | None = None,
         array: str | None = None,
@@ -183,6 +193,7 @@ class Job:
             "env": env,
             "rerun": rerun,
             "wrapper": _to_argument_list(wrapper),
+            "container": _resolve_image(container),
             "keep_logs": keep_logs,
             "copy_inputs": copy_inputs,
             "array": array,

@@ -17,7 +17,9 @@
 #include "job/absent_entry.h"
 #include "job/local_files.h"
 #include "protocol/task_spec.h"
+#include "runtime/container_command.h"
 #include "runtime/reaper/protocol.h"
+#include "storage/container_image.h"
 
 namespace handoff {
 namespace {
@@ -47,6 +49,25 @@ pb::TaskSpec restore_variables_in_wrapper(pb::TaskSpec spec, const pb::AttemptId
   return spec;
 }
 
+// Returns the end of the run script, which executes its arguments in the container with the task's variables.
+std::string format_container_start(const pb::TaskSpec& spec, const pb::AttemptId& id) {
+  const std::string directory = kConstantSandboxPath;
+  std::vector<std::string> words = worker::list_container_arguments(spec, format_pinned_image(spec.container()));
+  // The shell precedes env(1), because it would drop the variables whose names it cannot export.
+  words.insert(words.end(),
+               {"/bin/sh", "-c", "PATH=" + directory + "/bin:$PATH; exec env -- \"$@\"", "sh",
+                "HANDOFF_WORKER=reproduce", "TMPDIR=/tmp", "HANDOFF_INPUTS=" + directory + "/work/.handoff/inputs.tsv",
+                "HANDOFF_OUTPUTS=" + directory + "/work/.handoff/outputs.tsv"});
+  words.insert(words.end(), spec.environment().begin(), spec.environment().end());
+  for (const auto& [name, value] : list_task_variables(spec, id)) words.push_back(fmt::format("{}={}", name, value));
+  if (const std::optional<std::string> search_path = worker::find_task_variable(spec, "PATH"))
+    words.push_back(fmt::format("PATH={}/bin:{}", directory, *search_path));
+  std::string text = fmt::format("mkdir -p ../{}\n[ $# -gt 0 ] || set -- {}\nexec",
+                                 fmt::join(worker::kContainerDirectories, " ../"), format_command(spec));
+  for (const std::string& word : words) text += fmt::format(" {} \\\n ", quote_for_shell(word));
+  return text + " \"$@\"\n";
+}
+
 std::string format_run_script(const pb::TaskSpec& spec, const pb::AttemptId& id) {
   std::set<std::string> output_directories;
   for (int index = 0; index < count_declared_outputs(spec); ++index) {
@@ -62,6 +83,7 @@ std::string format_run_script(const pb::TaskSpec& spec, const pb::AttemptId& id)
   output_directories.erase("out");
   for (const std::string& directory : output_directories) script += " " + quote_for_shell(directory);
   script += "\n";
+  if (spec.has_container()) return script + format_container_start(spec, id);
   // The shell cannot export every name that a column may have, such as 16s_run or UID, so env(1) sets them.
   std::string assignments;
   for (const std::string& assignment : spec.environment()) {
@@ -237,7 +259,7 @@ class Reproducer {
       if (!has_link(input)) continue;
       const fs::path path = arguments_.directory / "work" / get_link_path(input);
       HANDOFF_RETURN_IF_ERROR(make_directories(path.parent_path()));
-      if (::symlink(input.source().location().c_str(), path.c_str()) != 0)
+      if (::symlink(worker::get_external_path(spec_, input).c_str(), path.c_str()) != 0)
         return make_errno_status(errno, "cannot create " + path.string());
     }
     return absl::OkStatus();

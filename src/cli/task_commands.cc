@@ -9,6 +9,7 @@
 #include "cli/printer.h"
 #include "client/scheduler_client.h"
 #include "protocol/attempt_exit.h"
+#include "storage/container_image.h"
 #include "transfer/data_client.h"
 
 namespace handoff {
@@ -52,6 +53,7 @@ std::string format_report(const pb::AttemptReport& report) {
   return format_fields(report, columns) +
          format_section("axis values and environment", fmt::to_string(fmt::join(spec.environment(), "\n"))) +
          format_section("command", format_command(spec)) +
+         (spec.has_container() ? format_section("container", describe_image(spec.container())) : "") +
          format_section("inputs", fmt::to_string(fmt::join(spec.input_paths(), "\n"))) +
          format_log("stdout", exit.stdout_tail()) + format_log("stderr", exit.stderr_tail());
 }
@@ -62,6 +64,8 @@ std::string format_explanation(const pb::TaskDetails& details) {
                                                        {"Attempts", "attempt_count"},
                                                        {"Reruns", "rerun_count"},
                                                        {"Worker", "worker"}});
+  if (details.spec().has_container())
+    text += fmt::format("- its container is {}\n", describe_image(details.spec().container()));
   for (const std::string& line : details.explanation()) text += fmt::format("- {}\n", line);
   return text;
 }

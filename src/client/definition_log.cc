@@ -43,7 +43,12 @@ struct Definition {
     graph.for_each_column(task, [&](std::string_view name, std::string_view value) {
       add_part("column ", absl::AsciiStrToLower({name.data(), name.size()}), value);
     });
-    add_external_parts(graph.get_data(), task);
+    const GraphData& data = graph.get_data();
+    if (const uint32_t number = data.get_template(task).container; number != 0) {
+      const ContainerRecord& image = data.containers[number - 1];
+      add_part("the container", "", fmt::format("{} {}", image.path_hash, data.get_string(image.version)));
+    }
+    add_external_parts(data, task);
   }
 
   // One part per entry of [external].

@@ -75,6 +75,7 @@ void GraphBuilder::set_job_keys(const JobKeys& keys, JobFormat format) {
     data_.job.name = intern_string(*keys.name);
   }
   data_.job.priority = keys.priority;
+  container_table_.set_default(keys.container, &data_);
   if (keys.store_url) data_.store_url = *keys.store_url;
   data_.job.max_failed_tasks = keys.max_failed_tasks;
   if (keys.hold_on_failure_ms > 0) data_.hold_on_failure_ms = {keys.hold_on_failure_ms};
@@ -107,6 +108,7 @@ TaskTemplate GraphBuilder::make_template(const TaskCommand& command) {
   TaskTemplate task_template = command.settings;
   task_template.retry_memory = intern_string(command.retry_memory);
   task_template.resources = intern_string(command.resources);
+  task_template.container = container_table_.add_image(command.container, &data_);
   return task_template;
 }
 
@@ -400,6 +402,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
   if (!is_plain_array_) add_source_path(job_path_);
+  container_table_.apply_default(&data_);
   add_imports();
   if (options_.hash_files) add_spellings(&data_);
   external_table_.extract_inputs(std::bind_front(&GraphBuilder::add_warning, this), &data_);

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "job/container_table.h"
 #include "job/external_table.h"
 #include "job/job_file.h"
 #include "job/job_keys.h"
@@ -115,6 +116,7 @@ class GraphBuilder {
   std::vector<File> files_;
   std::vector<std::string> warnings_;
   ExternalTable external_table_;
+  ContainerTable container_table_{job_path_};
   std::optional<JobFormat> suggestion_format_;  // Set if the job file has no [external] table.
   bool is_plain_array_ = false;
 };

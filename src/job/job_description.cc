@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/task_spec.h"
+#include "storage/container_image.h"
 #include "storage/url.h"
 
 namespace handoff {
@@ -32,6 +33,7 @@ struct Sandbox {
   std::vector<std::string> outputs;
   std::vector<std::string> optional_outputs;
   std::vector<std::string> results;
+  std::optional<pb::VersionedSource> image;
 };
 
 struct JobSummary {
@@ -72,7 +74,8 @@ Sandbox describe_sandbox(const JobGraph& graph, TaskIndex task) {
   pb::TaskSpec spec;
   google::protobuf::RepeatedField<uint32_t> input_objects;
   graph.build_task_spec(task, &spec, &input_objects);
-  Sandbox sandbox{.variables = {spec.environment().begin(), spec.environment().end()}};
+  Sandbox sandbox{.variables = {spec.environment().begin(), spec.environment().end()},
+                  .image = graph.find_container(task)};
   for (const std::string& path : spec.input_paths()) sandbox.inputs.push_back("in/" + path);
   for (const pb::ExternalInput& input : spec.external_inputs()) {
     const pb::VersionedSource& source = input.source();
@@ -116,6 +119,7 @@ std::string describe_job(const JobGraph& graph) {
         format_count(array.output_count, "output"), format_count(array.result_count, "result"),
         graph.get_task_name(array.example_task));
     const Sandbox sandbox = describe_sandbox(graph, array.example_task);
+    if (sandbox.image) append_lines("image", {describe_image(*sandbox.image)}, &text);
     append_lines("env", sandbox.variables, &text);
     append_lines("input", sandbox.inputs, &text);
     append_lines("input", sandbox.external_inputs, &text);
@@ -166,6 +170,10 @@ std::string describe_job_as_json(const JobGraph& graph) {
     writer.Key("example");
     writer.StartObject();
     write_string("task", graph.get_task_name(array.example_task));
+    if (sandbox.image) {
+      write_string("container", sandbox.image->location());
+      write_string("container_version", sandbox.image->version());
+    }
     write_list("env", sandbox.variables);
     write_list("inputs", sandbox.inputs);
     if (!sandbox.external_inputs.empty()) write_list("external_inputs", sandbox.external_inputs);

@@ -117,6 +117,14 @@ std::string format_wrapper_script(std::string_view script) {
   return fmt::format("{} \"$@\"{}", script, last_line.find('#') == last_line.npos ? "" : kCommentCheck);
 }
 
+// Returns an empty string for `false`.
+std::string parse_container(const Value& value, std::string_view key) {
+  if (value.IsFalse()) return "";
+  if (!value.IsString() || value.GetStringLength() == 0)
+    reject_key({key}, "\"container\" must be docker://NAME, the path of an image, or false");
+  return std::string(parse_string(value, {key}));
+}
+
 // A string is shell text, to which the command is appended as arguments. "$0" is the name "wrapper".
 void parse_wrapper(const Value& value, std::string_view key, TaskKeys* keys) {
   std::string arguments;
@@ -313,6 +321,7 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->command.environment))},
     {"rerun", HANDOFF_KEY_PARSER(keys->command.settings.rerun = static_cast<uint8_t>(parse_rerun(value, key)))},
     {"wrapper", parse_wrapper},
+    {"container", HANDOFF_KEY_PARSER(keys->command.container = parse_container(value, key))},
     {"keep_logs", HANDOFF_KEY_PARSER(keys->command.settings.keep_logs = parse_boolean(value, key))},
     {"copy_inputs", HANDOFF_KEY_PARSER(keys->command.settings.copy_inputs = parse_boolean(value, key))},
     {"max_concurrent", HANDOFF_KEY_PARSER(keys->max_concurrent = parse_integer(value, key, 0, INT32_MAX))},
@@ -383,6 +392,7 @@ const KeyParser<JobKeys> kJobParsers[] = {
     {"max_failed_tasks", HANDOFF_KEY_PARSER(keys->max_failed_tasks = parse_integer(value, key, 0, INT32_MAX))},
     {"hold_on_failure", parse_hold_duration},
     {"store", parse_store},
+    {"container", HANDOFF_KEY_PARSER(keys->container = parse_container(value, key))},
     {"files", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->files))},
     {"external", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->external); keys->has_external_table = true)},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
@@ -404,6 +414,7 @@ void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   TaskCommand& command = keys->command;
   for (std::string* list : {&command.arguments, &command.environment, &command.retry_memory, &command.resources})
     list->clear();
+  command.container.reset();
   keys->columns.reset();
   keys->retries.reset();
   keys->column_resources.clear();
@@ -446,7 +457,7 @@ bool is_job_line(const Value& object) {
   return !object.HasMember("command") &&
          (object.HasMember("files") || object.HasMember("external") || object.HasMember("env") ||
           object.HasMember("priority") || object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure") ||
-          object.HasMember("store"));
+          object.HasMember("store") || object.HasMember("container"));
 }
 
 }  // namespace handoff

@@ -19,11 +19,12 @@ enum class JobFormat { kToml, kJsonLines };
 
 // What a task executes, and under which settings.
 struct TaskCommand {
-  std::string arguments;     // A list, as in TaskTemplate, that includes the wrapper and bash.
-  std::string environment;   // A list, sorted by name.
-  std::string retry_memory;  // A list, as in TaskTemplate.
-  std::string resources;     // Likewise.
-  TaskTemplate settings;     // Without its array and its strings, except `output_patterns`.
+  std::string arguments;                 // A list, as in TaskTemplate, that includes the wrapper and bash.
+  std::string environment;               // A list, sorted by name.
+  std::string retry_memory;              // A list, as in TaskTemplate.
+  std::string resources;                 // Likewise.
+  std::optional<std::string> container;  // Empty for `false`.
+  TaskTemplate settings;                 // Without its array and its strings, except `output_patterns`.
 };
 
 // In the next three structures, the views refer to the JSON value that they were parsed from.
@@ -63,6 +64,7 @@ struct JobKeys {
   uint32_t max_failed_tasks = 0;
   uint64_t hold_on_failure_ms = 0;
   std::optional<std::string> store_url;  // Empty for `false`.
+  std::optional<std::string> container;  // Likewise.
   FileEntries files;
   FileEntries external;
   bool has_external_table = false;  // It may be empty.

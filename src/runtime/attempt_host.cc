@@ -7,9 +7,11 @@
 #include "base/log.h"
 #include "base/removal_count.h"
 #include "base/shortage.h"
+#include "runtime/container_command.h"
 #include "runtime/external_check.h"
 #include "runtime/import_runner.h"
 #include "runtime/machine_limits.h"
+#include "storage/container_image.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -77,6 +79,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       runner_(launcher, disturbance_check_, worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
       environment_monitor_(loop, config.environment),
+      images_(loop, launcher, store.get_free_space(), worker_directory),
       monitor_(loop, launcher, store.get_free_space(), config.disk_limit_bytes, [this] { run_periodic_work(); }) {
   store.set_disk_limit(config.disk_limit_bytes);
 }
@@ -87,24 +90,28 @@ void AttemptHost::run_periodic_work() {
   asio::post(loop_.cleanup_pool, [this] { write_watcher_.remove_unused_watches(); });
   asio::post(loop_.cleanup_pool, [this] { store_.get_verifier().expire_verifications(get_time_us()); });
   asio::post(loop_.cleanup_pool, [this] { undeletable_directories_.retry_removal(); });
+  asio::post(loop_.io_context, [this] { images_.remove_surplus_images(unreserved_disk_bytes_); });
   uint64_t free_bytes = std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2);
-  // The scheduler assigns no more than this, so undeletable files count towards the disk limit.
-  if (const uint64_t undeletable_bytes = undeletable_directories_.get_size(); undeletable_bytes > 0) {
+  // The scheduler assigns no more than this, so undeletable files and images count towards the disk limit.
+  if (const uint64_t undeletable_bytes = undeletable_directories_.get_size();
+      undeletable_bytes > 0 || images_.get_total_bytes() > 0) {
     free_bytes = std::min(free_bytes, subtract_saturating(monitor_.get_free_disk_bytes(), undeletable_bytes));
   }
-  free_bytes += stager_.get_cache().get_idle_bytes();
+  free_bytes += stager_.get_cache().get_idle_bytes() + images_.get_idle_bytes();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
   loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, free_bytes, read_busy_time_us(),
                                      removed_entry_count});
 }
 
 void AttemptHost::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
+  free_bytes = subtract_saturating(free_bytes, images_.get_total_bytes());
   const uint64_t idle_bytes = std::min(free_bytes, stager_.get_cache().get_idle_bytes());
   monitor_.set_free_disk_bytes(free_bytes - idle_bytes, releasing_bytes + idle_bytes);
   stager_.set_free_disk_bytes(free_bytes);
 }
 
 void AttemptHost::trim_input_cache(uint64_t free_bytes, uint64_t reserved_bytes) {
+  unreserved_disk_bytes_ = subtract_saturating(free_bytes, reserved_bytes);
   InputCache& cache = stager_.get_cache();
   // A reservation includes the idle copies that its attempt is about to use. That matters only if space is short.
   if (2 * cache.get_idle_bytes() > subtract_saturating(free_bytes, reserved_bytes)) {
@@ -137,7 +144,36 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
   replicas_.get_page_cache().record_event(PageCache::Event::kPinned, sandbox->inputs);
+  if (sandbox->get_spec().has_container()) return prepare_container(sandbox);
   post_after_start([this, sandbox] { prepare_sandbox(*sandbox); });
+}
+
+void AttemptHost::prepare_container(const std::shared_ptr<Sandbox>& sandbox) {
+  sandbox->has_constant_path = true;
+  const auto prepare = [this, sandbox](const absl::StatusOr<std::string>& image_path) {
+    if (!image_path.ok()) return fail_container(*sandbox, image_path.status());
+    sandbox->image_path = *image_path;
+    post_after_start([this, sandbox] {
+      const absl::Status status = find_container_program().status();
+      status.ok() ? prepare_sandbox(*sandbox) : fail_container(*sandbox, status);
+    });
+  };
+  const pb::VersionedSource& image = sandbox->get_spec().container();
+  if (is_directory_image(image)) return prepare(image.location());
+  images_.acquire_image(sandbox->id, sandbox->assign->id().job(), image, prepare);
+}
+
+void AttemptHost::fail_container(const Sandbox& sandbox, const absl::Status& status) {
+  pb::AttemptExit exit =
+      make_error_exit(add_context(status, "cannot use container " + sandbox.get_spec().container().location()));
+  if (absl::IsCancelled(status)) {
+    exit.set_outcome(pb::OUTCOME_KILLED);
+  } else if (exit.outcome() == pb::OUTCOME_DISK_FULL) {
+    exit.set_was_file_system_full(true);
+  } else if (!is_shortage(status)) {
+    exit.set_outcome(pb::OUTCOME_CONTAINER_UNAVAILABLE);
+  }
+  loop_.post_event(AttemptExited{sandbox.id, std::move(exit)});
 }
 
 void AttemptHost::post_after_start(std::function<void()> work) {
@@ -261,6 +297,7 @@ void AttemptHost::apply_effect(const KillAttempt& effect) {
   Sandbox& sandbox = *attempts_.at(effect.sandbox).sandbox;
   sandbox.process.kill_processes();
   sandbox.reservation.cancel_requests();
+  images_.cancel_request(effect.sandbox);
 }
 
 void AttemptHost::apply_effect(const GrantDisk& effect) {
@@ -406,6 +443,7 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
 
 void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
+  images_.release_image(effect.sandbox);
   replicas_.get_page_cache().record_event(PageCache::Event::kUnpinned, sandbox->inputs);
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success([this, sandbox, start_us = get_time_us()] {

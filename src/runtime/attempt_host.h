@@ -9,6 +9,7 @@
 #include "protocol/imports.h"
 #include "runtime/environment_monitor.h"
 #include "runtime/event_loop.h"
+#include "runtime/image_cache.h"
 #include "runtime/put_socket.h"
 #include "runtime/replica_host.h"
 #include "runtime/resource_units.h"
@@ -56,6 +57,9 @@ class AttemptHost {
 
   // Runs `work` on a file thread once the latest command has started, so that the two do not compete for a CPU.
   void post_after_start(std::function<void()> work);
+  // Prepares the sandbox once the worker has the image.
+  void prepare_container(const std::shared_ptr<Sandbox>& sandbox);
+  void fail_container(const Sandbox& sandbox, const absl::Status& status);
   void prepare_sandbox(Sandbox& sandbox);
   // As check_external_inputs, until the attempt is killed.
   std::optional<pb::AttemptExit> check_external_versions(const Sandbox& sandbox, std::string_view phase);
@@ -90,6 +94,8 @@ class AttemptHost {
   TaskRunner runner_;
   PutServer put_server_;
   EnvironmentMonitor environment_monitor_;
+  ImageCache images_;
+  uint64_t unreserved_disk_bytes_ = 0;  // Within the disk limit, and without regard to the images.
   UsageMonitor monitor_;
   StorageThreads import_threads_{kMaxRunningImportCount};
 };

@@ -2,14 +2,39 @@
 
 #include <fmt/format.h>
 
+#include "base/shortage.h"
 #include "protocol/task_spec.h"
+#include "storage/container_image.h"
 #include "storage/source_version.h"
 #include "storage/url.h"
 
 namespace handoff::worker {
+namespace {
+
+std::optional<pb::AttemptExit> check_directory_image(const pb::VersionedSource& image, std::string_view phase) {
+  const absl::StatusOr<std::string> version = read_image_version(image.location());
+  if (version.ok() && *version == image.version()) return std::nullopt;
+  pb::AttemptExit exit;
+  if (version.ok()) {
+    exit.set_outcome(pb::OUTCOME_SOURCE_CHANGED);
+    exit.set_message(fmt::format("container {} has changed since the submit: it has version={} {} instead of {}",
+                                 image.location(), *version, phase, image.version()));
+  } else {
+    exit.set_outcome(absl::IsUnavailable(version.status()) || is_shortage(version.status())
+                         ? pb::OUTCOME_STORAGE_UNAVAILABLE
+                         : pb::OUTCOME_CONTAINER_UNAVAILABLE);
+    exit.set_message(fmt::format("cannot use container {}: {}", image.location(), get_message(version.status())));
+  }
+  return exit;
+}
+
+}  // namespace
 
 std::optional<pb::AttemptExit> check_external_inputs(Storage& storage, const pb::TaskSpec& spec,
                                                      std::string_view phase) {
+  if (is_directory_image(spec.container())) {
+    if (std::optional<pb::AttemptExit> exit = check_directory_image(spec.container(), phase)) return exit;
+  }
   if (spec.external_inputs().empty()) return std::nullopt;
   std::vector<std::string> locations;
   for (const pb::ExternalInput& input : spec.external_inputs()) locations.push_back(input.source().location());

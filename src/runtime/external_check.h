@@ -12,8 +12,8 @@ class Storage;
 
 namespace handoff::worker {
 
-// Returns the exit of an attempt of `spec` if an input has another version, or if that cannot be found out. `phase`,
-// such as "before the command", is for the message. Blocks, and a CancellationScope cancels it.
+// Returns the exit of an attempt of `spec` if an input or an image directory has another version, or if that cannot be
+// found out. `phase`, such as "before the command", is for the message. Blocks, and a CancellationScope cancels it.
 std::optional<pb::AttemptExit> check_external_inputs(Storage& storage, const pb::TaskSpec& spec,
                                                      std::string_view phase);
 

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "protocol/task_spec.h"
+#include "runtime/container_command.h"
 
 namespace handoff::worker {
 namespace {
@@ -30,7 +31,7 @@ constexpr std::array<std::string_view, 8> kHostPrograms = {"apptainer", "docker"
 }  // namespace
 
 bool needs_host_namespaces(const pb::TaskSpec& spec) {
-  return spec.has_wrapper() || spec.copy_inputs() || names_program(spec, kHostPrograms);
+  return spec.has_wrapper() || spec.has_container() || spec.copy_inputs() || names_program(spec, kHostPrograms);
 }
 
 // Stages the inputs of one attempt. Paths are relative to its working directory.
@@ -86,10 +87,10 @@ class InputStager::Run {
     return absl::OkStatus();
   }
 
-  absl::Status link_external_input(const pb::ExternalInput& input) {
+  absl::Status link_external_input(const pb::TaskSpec& spec, const pb::ExternalInput& input) {
     const std::string path = get_link_path(input);
     HANDOFF_RETURN_IF_ERROR(make_parents(path));
-    return add_entry({path, S_IFLNK | ACCESSPERMS, 0, input.source().location()});
+    return add_entry({path, S_IFLNK | ACCESSPERMS, 0, get_external_path(spec, input)});
   }
 
  private:
@@ -221,7 +222,7 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     return add_context(status, "input " + path);
   }
   for (const pb::ExternalInput& input : assign.spec().external_inputs()) {
-    if (has_link(input)) HANDOFF_RETURN_IF_ERROR(run.link_external_input(input));
+    if (has_link(input)) HANDOFF_RETURN_IF_ERROR(run.link_external_input(assign.spec(), input));
   }
   const absl::Status status = verify_links(staged.files, failed_input);
   staged.staged_at_us = get_time_us();

@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/file_time.h"
 #include "runtime/absent_outputs.h"
+#include "runtime/container_command.h"
 #include "runtime/wrapped_command.h"
 #include "worker/context.h"
 
@@ -146,11 +147,11 @@ absl::Status describe_output_error(const absl::Status& status, const std::string
 absl::Status check_put_sources(const Sandbox& sandbox) {
   const std::lock_guard lock(sandbox.puts_mutex);
   for (const auto& [index, source] : sandbox.put_sources) {
-    if (!sandbox.puts.contains(index) || !source.has_changed()) continue;
+    if (!sandbox.puts.contains(index) || !source || !source->has_changed()) continue;
     return absl::InvalidArgumentError(
         fmt::format("output {} may be incomplete: {} has changed since the start of its `handoff put`. Wait for its "
                     "writers before the put, and delete it before you use its name again",
-                    sandbox.get_spec().output_names(static_cast<int>(index)), source.get_name()));
+                    sandbox.get_spec().output_names(static_cast<int>(index)), source->get_name()));
   }
   return absl::OkStatus();
 }
@@ -163,6 +164,7 @@ ObjectId Sandbox::get_output_id(uint32_t index) const {
 
 absl::StatusOr<std::string> Sandbox::resolve_path(const std::string& own_path) const {
   if (task_namespace) return task_namespace->get_view().resolve_path(own_path);
+  if (get_spec().has_container()) return resolve_container_path(get_spec(), path, own_path);
   return get_spec().has_wrapper() ? reject_container_links(*this, own_path) : reject_process_links(own_path);
 }
 
@@ -176,7 +178,7 @@ bool allows_constant_path(const pb::Assign& assign) {
 absl::Status mount_sandbox(Sandbox& sandbox, ConstantPaths& constant_paths) {
   if (sandbox.staged.overlay) {
     HANDOFF_ASSIGN_OR_RETURN(sandbox.task_namespace, sandbox.staged.overlay->mount_layers(sandbox.has_constant_path));
-  } else if (sandbox.has_constant_path) {
+  } else if (sandbox.has_constant_path && !sandbox.get_spec().has_container()) {
     return constant_paths.renew_namespace(sandbox.path, sandbox.task_namespace);
   } else {
     sandbox.task_namespace.reset();
@@ -203,7 +205,10 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const std::string input_list = format_input_list(spec);
   const std::string output_list = format_output_list(spec);
   HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
-  if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
+  if (sandbox.is_wrapped()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
+  for (const char* name : kContainerDirectories) {
+    if (spec.has_container()) HANDOFF_RETURN_IF_ERROR(make_private_directories(sandbox.path + "/" + name));
+  }
   HANDOFF_RETURN_IF_ERROR(install_reaper(sandbox, claim_disk));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_output_list_path(), output_list));
@@ -244,7 +249,7 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
 absl::Status record_put_source(Sandbox& sandbox, WriteWatcher& watcher, uint32_t output_index, const std::string& path,
                                pid_t sender) {
   std::unique_lock lock(sandbox.puts_mutex);
-  sandbox.put_sources.erase(output_index);
+  sandbox.put_sources[output_index].reset();
   lock.unlock();
   if (path == "-") return absl::OkStatus();
   const std::string context =

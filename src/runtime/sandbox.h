@@ -30,6 +30,9 @@ struct Sandbox {
   ObjectId get_output_id(uint32_t index) const;
   int get_declared_output_count() const { return count_declared_outputs(get_spec()); }
 
+  // Whether the reaper program runs the command, inside a wrapper or a container.
+  bool is_wrapped() const { return get_spec().has_wrapper() || get_spec().has_container(); }
+
   std::string get_working_directory() const { return path + "/work"; }
   // Returns the path that the task has for `own_path`, which is below `path`.
   std::string get_task_path(const std::string& own_path) const {
@@ -41,7 +44,7 @@ struct Sandbox {
   std::string get_stdout_path() const { return path + "/stdout"; }
   std::string get_stderr_path() const { return path + "/stderr"; }
   // Holds the lists. A wrapper may start a container that has only the working directory.
-  std::string get_auxiliary_directory() const { return get_spec().has_wrapper() ? path + "/work/.handoff" : path; }
+  std::string get_auxiliary_directory() const { return is_wrapped() ? path + "/work/.handoff" : path; }
   std::string get_input_list_path() const { return get_auxiliary_directory() + "/inputs.tsv"; }
   std::string get_output_list_path() const { return get_auxiliary_directory() + "/outputs.tsv"; }
   // Names the processes that the attempt waits for. It is a file, because the reaper inside a wrapper writes it too.
@@ -54,6 +57,7 @@ struct Sandbox {
   std::string path;                               // Empty until the pool has provided it.
   std::string short_temporary_directory;          // See TemporaryDirectories.
   std::string program_directory;                  // Likewise: a path of DIRECTORY/bin that PATH can hold.
+  std::string image_path;                         // The directory that is the root of the task's container.
   bool has_constant_path = false;                 // The task sees `path` at kConstantSandboxPath.
   std::unique_ptr<TaskNamespace> task_namespace;  // Null: the command starts in the worker's namespaces.
   bool may_reuse_directory = false;
@@ -70,9 +74,10 @@ struct Sandbox {
   mutable std::mutex puts_mutex;               // Guards the next five while the command runs.
   std::map<uint32_t, ObjectContent> puts;      // By output index.
   std::map<FileView::Id, FileView> put_views;  // Of the processes that have announced a source.
-  std::map<uint32_t, PutSource> put_sources;   // By output index, also for puts that have failed.
-  std::map<ino_t, uint64_t> put_sizes;         // By the inode of the staged file, from before it leaves the sandbox.
-  absl::Status put_source_error;               // See PutRequest.source_error.
+  // By output index, also for puts that have failed. Empty for a stream.
+  std::map<uint32_t, std::optional<PutSource>> put_sources;
+  std::map<ino_t, uint64_t> put_sizes;  // By the inode of the staged file, from before it leaves the sandbox.
+  absl::Status put_source_error;        // See PutRequest.source_error.
 };
 
 struct SandboxUsage {
@@ -87,7 +92,7 @@ struct SandboxUsage {
 absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& stager,
                            std::optional<ObjectId>& failed_input);
 
-// Whether the attempt is to have the constant path if the worker can provide it.
+// Whether the attempt is to have a mount namespace with the constant path if the worker can provide one.
 bool allows_constant_path(const pb::Assign& assign);
 
 // Sets `sandbox.task_namespace`. To be called last, because no directory may change below a mounted overlay.

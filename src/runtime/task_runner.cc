@@ -9,6 +9,7 @@
 #include "base/shortage.h"
 #include "protocol/attempt_exit.h"
 #include "runtime/background_processes.h"
+#include "runtime/container_command.h"
 #include "runtime/machine_limits.h"
 #include "runtime/put_socket.h"
 #include "runtime/reaper/processes.h"
@@ -57,6 +58,7 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, const DisturbanceCheck& distur
       incarnation_(config.incarnation),
       worker_name_(config.name),
       put_socket_path_(worker_directory / kPutSocketName),
+      own_program_path_(worker_directory / "bin" / "handoff"),
       older_oom_kill_count_(read_oom_kill_count()),
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
   Environment inherited = {{"PATH", "/usr/local/bin:/usr/bin:/bin"}};
@@ -85,10 +87,18 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, con
   environment["HANDOFF_INPUTS"] = sandbox.get_task_path(sandbox.get_input_list_path());
   environment["HANDOFF_OUTPUTS"] = sandbox.get_task_path(sandbox.get_output_list_path());
   environment["HANDOFF_WORKER"] = worker_name_;
-  environment[kPutSocketVariable] = put_socket_path_;
-  environment[kPutDirectoryVariable] = sandbox.path;
+  environment[kPutSocketVariable] =
+      spec.has_container() ? sandbox.get_task_path(sandbox.path + "/" + kPutSocketName) : put_socket_path_;
+  environment[kPutDirectoryVariable] = spec.has_container() ? kConstantSandboxPath : sandbox.path;
   environment[kPutTokenVariable] = std::to_string(sandbox.id + incarnation_);
   return environment;
+}
+
+std::vector<std::string> TaskRunner::list_container_prefix(const Sandbox& sandbox) const {
+  std::vector<SandboxMount> mounts = {{put_socket_path_, kPutSocketName}};
+  // The program may have been deleted since the worker's start, which must fail only a put.
+  if (::access(own_program_path_.c_str(), X_OK) == 0) mounts.push_back({own_program_path_, "bin/handoff"});
+  return list_container_arguments(sandbox.get_spec(), sandbox.image_path, mounts);
 }
 
 AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_variables) {
@@ -105,6 +115,16 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   WrappedCommand wrapped_command(sandbox);
   if (const absl::Status status = wrapped_command.insert_reaper(environment, command.arguments); !status.ok()) {
     return {.sandbox = sandbox.id, .exit = make_error_exit(status)};
+  }
+  std::vector<std::string> container_prefix;
+  if (spec.has_container()) {
+    container_prefix = list_container_prefix(sandbox);
+    for (const std::string& word : container_prefix)
+      command.arguments.insert(command.arguments.end() - 1, word.c_str());
+    command.program_paths = {find_container_program().value_or(kContainerProgram)};
+    command.working_directory = sandbox.get_working_directory();
+    // The task's variables describe the container, so only the reaper sets them.
+    environment = {{"PWD", command.working_directory}};
   }
   command.arguments.push_back(nullptr);
   for (const auto& [name, assignment] : inherited_assignments_) {
@@ -175,7 +195,10 @@ pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessE
   exit.set_signal(process_exit.signal_number);
   read_logs(sandbox, &exit);
   if (process_exit.exec_error != 0) {
-    const std::string program = sandbox.get_spec().arguments().empty() ? "" : sandbox.get_spec().arguments(0);
+    const pb::TaskSpec& spec = sandbox.get_spec();
+    const std::string program = spec.has_container()       ? kContainerProgram
+                                : spec.arguments().empty() ? ""
+                                                           : spec.arguments(0);
     exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
   } else if (error) {
     exit.set_outcome(error->outcome);

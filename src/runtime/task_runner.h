@@ -34,6 +34,8 @@ class TaskRunner {
  private:
   // Returns the variables that are added to the inherited ones, or replace them.
   Environment make_environment(const Sandbox& sandbox, const Environment& unit_variables) const;
+  // Returns the arguments of Apptainer, whose container also gets what `handoff put` needs.
+  std::vector<std::string> list_container_prefix(const Sandbox& sandbox) const;
   pb::AttemptExit classify_exit(const Sandbox& sandbox, const ProcessExit& process_exit,
                                 const std::optional<TaskError>& error);
 
@@ -42,6 +44,7 @@ class TaskRunner {
   const uint64_t incarnation_;
   const std::string worker_name_;
   const std::string put_socket_path_;
+  const std::string own_program_path_;
   LogWatcher log_watcher_;
   std::string inherited_search_path_;
   std::string inherited_java_options_;

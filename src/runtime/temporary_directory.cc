@@ -59,6 +59,7 @@ absl::Status TemporaryDirectories::create_directory(Sandbox& sandbox) const {
   sandbox.program_directory = has_colon && ensure_link()
                                   ? link_path_ + "/../bin"
                                   : (std::filesystem::path(jobs_directory_).parent_path() / "bin").string();
+  if (sandbox.get_spec().has_container()) sandbox.program_directory = sandbox.get_task_path(sandbox.path + "/bin");
   return absl::OkStatus();
 }
 

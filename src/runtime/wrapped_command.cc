@@ -12,6 +12,7 @@
 
 #include "base/file.h"
 #include "runtime/background_processes.h"
+#include "runtime/container_command.h"
 #include "runtime/reaper/protocol.h"
 #include "runtime/temporary_directory.h"
 
@@ -45,6 +46,14 @@ int find_command_index(const pb::TaskSpec& spec) {
   return has_shell_words(spec, start) ? start : 0;
 }
 
+bool needs_reaper(const pb::TaskSpec& spec) { return spec.has_container() || find_command_index(spec) != 0; }
+
+// Whether the task's value of a variable replaces that of the wrapper or the image.
+bool is_restored_variable(const pb::TaskSpec& spec, const std::string& name) {
+  if (!spec.has_container()) return reaper::is_restored_variable(name);
+  return name == "PATH" ? find_task_variable(spec, name).has_value() : name != "JAVA_TOOL_OPTIONS";
+}
+
 // Whether `wrapper` is shell text that ends with `;` or `&&`, so that its own shell starts the reaper.
 bool is_wrapper_a_preamble(const pb::TaskSpec& spec) {
   if (!has_shell_words(spec, 0)) return false;
@@ -59,13 +68,16 @@ std::string format_request(const Sandbox& sandbox, const std::map<std::string, s
   std::vector<std::string> strings(reaper::kRequestStringCount);
   strings[reaper::kDefaultTemporaryDirectory] = choose_temporary_directory(sandbox);
   strings[reaper::kTemporaryDirectoryName] = temporary_directory.filename();
-  if (sandbox.short_temporary_directory != temporary_directory)
+  if (sandbox.short_temporary_directory != sandbox.get_task_path(temporary_directory))
     strings[reaper::kTemporaryDirectoryLink] = sandbox.short_temporary_directory;
   strings[reaper::kJavaDirectoryOption] = format_java_options(variables.at("TMPDIR"), "");
   strings[reaper::kOtherJavaOptions] =
       variables.at("JAVA_TOOL_OPTIONS").substr(strings[reaper::kJavaDirectoryOption].size());
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  if (!is_restored_variable(spec, "PATH") && spec.has_container())
+    strings[reaper::kSearchPathPrefix] = sandbox.program_directory + ":";
   for (const auto& [name, value] : variables) {
-    if (reaper::is_restored_variable(name)) strings.push_back(name + "=" + value);
+    if (is_restored_variable(spec, name)) strings.push_back(name + "=" + value);
   }
   const reaper::RequestHeader header{get_background_policy(sandbox.get_spec()),
                                      static_cast<uint32_t>(strings.size() - reaper::kRequestStringCount),
@@ -81,10 +93,14 @@ absl::Status create_file(const std::string& path, std::string_view bytes, mode_t
   return add_context(write_all(file.get(), bytes), path);
 }
 
-TaskError make_missing_report_error(bool has_started, const ProcessExit& exit) {
-  const std::string subject = fmt::format("\"wrapper\" exited with code {}", exit.exit_code);
+TaskError make_missing_report_error(const pb::TaskSpec& spec, bool has_started, const ProcessExit& exit) {
+  const std::string subject =
+      fmt::format("{} exited with code {}", spec.has_container() ? kContainerProgram : "\"wrapper\"", exit.exit_code);
   const pb::Outcome outcome = exit.exit_code == 0 ? pb::OUTCOME_MISSING_OUTPUT : pb::OUTCOME_FAILED;
   if (has_started) return {outcome, subject + " before the command and its background processes had ended"};
+  if (spec.has_container())
+    return {outcome,
+            fmt::format("{} and could not start container {}; see stderr", subject, spec.container().location())};
   return {outcome, fmt::format("{} without running the command. It must execute its arguments, which start with the "
                                "program {}, in the task's working directory and on the worker's machine",
                                subject, reaper::kProgramPath)};
@@ -94,7 +110,7 @@ TaskError make_missing_report_error(bool has_started, const ProcessExit& exit) {
 
 absl::Status install_reaper(const Sandbox& sandbox, const DiskClaim& claim_disk) {
   const pb::TaskSpec& spec = sandbox.get_spec();
-  if (find_command_index(spec) == 0) return absl::OkStatus();
+  if (!needs_reaper(spec)) return absl::OkStatus();
   const std::string_view program(handoff_reaper_begin, handoff_reaper_end);
   // The request has the arguments, the task's variables and a few of the worker.
   size_t size_bytes = program.size() + (1 << 10);
@@ -112,14 +128,15 @@ absl::Status install_reaper(const Sandbox& sandbox, const DiskClaim& claim_disk)
 
 absl::Status WrappedCommand::insert_reaper(const std::map<std::string, std::string>& variables,
                                            std::vector<const char*>& arguments) {
+  if (!needs_reaper(sandbox_.get_spec())) return absl::OkStatus();
   const int command_index = find_command_index(sandbox_.get_spec());
-  if (command_index == 0) return absl::OkStatus();
   const std::string request = format_request(sandbox_, variables, std::span(arguments).subspan(command_index));
   HANDOFF_RETURN_IF_ERROR(create_file(get_path(sandbox_, reaper::kRequestPath), request, 0644));
   HANDOFF_ASSIGN_OR_RETURN(report_fifo_, open_file(get_path(sandbox_, reaper::kReportPath), O_RDONLY | O_NONBLOCK));
   // A container may have the working directory at another path, and a preamble may leave it.
-  reaper_path_ = is_wrapper_a_preamble(sandbox_.get_spec()) ? get_path(sandbox_, reaper::kProgramPath)
-                                                            : std::string(reaper::kProgramPath);
+  reaper_path_ = command_index != 0 && is_wrapper_a_preamble(sandbox_.get_spec())
+                     ? get_path(sandbox_, reaper::kProgramPath)
+                     : std::string(reaper::kProgramPath);
   arguments.resize(command_index);
   arguments.push_back(reaper_path_.c_str());
   return absl::OkStatus();
@@ -131,7 +148,7 @@ std::optional<TaskError> WrappedCommand::apply_report(ProcessExit& exit) {
   const bool has_started = ::read(report_fifo_.get(), &report, sizeof(report)) == sizeof(report);
   if (!has_started || !report.is_final) {
     if (exit.signal_number != 0 || exit.exit_code == reaper::get_shell_exit_code(SIGKILL)) return std::nullopt;
-    return make_missing_report_error(has_started, exit);
+    return make_missing_report_error(sandbox_.get_spec(), has_started, exit);
   }
   static const reaper::MountView kOwnMountView = reaper::read_mount_view();
   sandbox_.has_worker_mounts = report.mount_view.namespace_inode != 0 && report.mount_view == kOwnMountView;
@@ -143,7 +160,9 @@ std::optional<TaskError> WrappedCommand::apply_report(ProcessExit& exit) {
   }
   if (report.exec_error != 0) {
     const std::string& program = sandbox_.get_spec().arguments(find_command_index(sandbox_.get_spec()));
-    const absl::Status status = make_errno_status(report.exec_error, "cannot execute " + program + " in the wrapper");
+    const absl::Status status = make_errno_status(
+        report.exec_error, fmt::format("cannot execute {} in the {}", program,
+                                       sandbox_.get_spec().has_container() ? "container" : "wrapper"));
     return TaskError{pb::OUTCOME_FAILED, std::string(get_message(status))};
   }
   return make_verdict_error(sandbox_.get_spec(), report.verdict);

@@ -1,4 +1,5 @@
-// The worker's side of the reaper program, which runs a command inside its wrapper. See journal/one-reaper.md.
+// The worker's side of the reaper program, which runs a command inside its wrapper or container. See
+// journal/one-reaper.md.
 #pragma once
 
 #include <map>
@@ -11,10 +12,10 @@
 
 namespace handoff::worker {
 
-// Creates the reaper program and the FIFO for its report in the sandbox of a task with a wrapper.
+// Creates the reaper program and the FIFO for its report in the sandbox of a task with a wrapper or a container.
 absl::Status install_reaper(const Sandbox& sandbox, const DiskClaim& claim_disk);
 
-// Not thread-safe. Its methods have no effect for a task without a wrapper.
+// Not thread-safe. Its methods have no effect for a task with neither a wrapper nor a container.
 class WrappedCommand {
  public:
   explicit WrappedCommand(Sandbox& sandbox) : sandbox_(sandbox) {}

@@ -26,6 +26,7 @@ enum RequestString : uint8_t {
   kTemporaryDirectoryLink,     // A shorter path that leads to it through a link in /tmp, or "".
   kJavaDirectoryOption,        // The start of the worker's JAVA_TOOL_OPTIONS, which sets java.io.tmpdir.
   kOtherJavaOptions,           // The rest of that variable: "", or text that starts with a space.
+  kSearchPathPrefix,           // Is put before PATH: "", or a directory and a colon.
   kRequestStringCount,
 };
 

@@ -73,6 +73,12 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
     entry.needs_input_copies = true;
   } else if (outcome == pb::OUTCOME_SOURCE_CHANGED) {
     return true;  // No worker is to blame.
+  } else if (outcome == pb::OUTCOME_CONTAINER_UNAVAILABLE) {
+    // Each other worker gets one chance. A suspension would delay the failure of a job whose image no worker has.
+    ++worker.health.consecutive_failure_count;
+    entry.failed_worker = worker.index;
+    if (entry.worker_error_count + 1U >= std::min<size_t>(state.live_workers.size(), kMaxWorkerErrors)) return true;
+    ++entry.worker_error_count;
   } else if (outcome == pb::OUTCOME_LINK_REFUSED) {
     entry.has_refused_link = true;
   } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
@@ -107,7 +113,8 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   TaskRow row = job.get_row(task);
   row.failure_count += uses_retry ? 1 : 0;
   if (exit.outcome() == pb::OUTCOME_BACKGROUND_TIMEOUT || exit.outcome() == pb::OUTCOME_UNDECLARED_OUTPUT ||
-      exit.outcome() == pb::OUTCOME_LOG_REOPENED || exit.outcome() == pb::OUTCOME_SOURCE_CHANGED) {
+      exit.outcome() == pb::OUTCOME_LOG_REOPENED || exit.outcome() == pb::OUTCOME_SOURCE_CHANGED ||
+      (uses_retry && exit.outcome() == pb::OUTCOME_CONTAINER_UNAVAILABLE)) {
     // The cause is in the job file or in its sources, so the failure uses up the retries.
     row.failure_count = job.graph->get_settings(task).retries + 1;
   }

@@ -41,6 +41,8 @@ Environment::Environment(const char* const* wrapper_variables, std::span<const c
   for (const char* assignment : task_variables) set_variable(assignment);
   set_variable(join_text({"HANDOFF_INPUTS=", working_directory, "/.handoff/inputs.tsv"}));
   set_variable(join_text({"HANDOFF_OUTPUTS=", working_directory, "/.handoff/outputs.tsv"}));
+  if (const char* const search_path = find_value("PATH"))
+    set_variable(join_text({"PATH=", strings[kSearchPathPrefix], search_path}));
   set_temporary_directory(strings, working_directory);
   set_java_options(strings);
 }
