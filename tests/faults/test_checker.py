@@ -537,7 +537,7 @@ def test_mixed_attempts_show_in_the_result_without_any_task_log(tmp_path, second
     workload.add_task("consumer", inputs, is_result=True)
     for name, attempt in zip(inputs, (1, second_attempt), strict=True):
         write_object(str(tmp_path / "in" / name), make_header("job", name, 10, attempt=attempt))
-    variables = {"TASK_NAME": "consumer", "WORKER": "w1", "ATTEMPT": "1", "JOB_ID": "1"}
+    variables = {"TASK_NAME": "consumer", "WORKER": "w1", "ATTEMPT": "1", "JOB_ID": "1", "PUT_DIRECTORY": str(tmp_path)}
     environment = {f"HANDOFF_{key}": value for key, value in variables.items()} | {"HISTORY_DIRECTORY": str(tmp_path)}
     subprocess.run(workload.tasks[1]["command"], cwd=tmp_path, env=os.environ | environment, check=True)
     (tmp_path / "w1.tasks.history").unlink()
