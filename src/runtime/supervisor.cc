@@ -62,8 +62,9 @@ itimerspec make_expiry(TimeUs time_us) { return {.it_value = {time_us / kSecond,
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count, const ProcessTags& tags,
+absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t task_count, const ProcessTags& tags,
                                                               FreeSpace& free_space, ExitHandler on_exit) {
+  const size_t slot_count = task_count + 1;
   const size_t size_bytes = sizeof(SharedState) + slot_count * (sizeof(std::atomic<pid_t>) + sizeof(std::atomic<bool>));
   void* memory = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_errno_status(errno, "cannot map the supervisor's table");

@@ -30,8 +30,9 @@ class Supervisor {
   using ExitHandler = std::function<void(bool are_tasks_gone)>;
 
   // Forks, so the process must have only one thread. The supervisor keeps the inherited descriptors, and with them the
-  // directory lock, until it has killed the tasks.
-  static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t slot_count, const ProcessTags& tags,
+  // directory lock, until it has killed the tasks. It has a slot for each of `task_count` concurrent tasks, and one
+  // for the build of a container image.
+  static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t task_count, const ProcessTags& tags,
                                                            FreeSpace& free_space, ExitHandler on_exit);
 
   // Kills the tasks that an earlier worker has left because it died together with its supervisor.
