@@ -23,8 +23,9 @@ PROCESS_TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) > 4 ? $(CPU_COUNT) * 5 / 8 :
 # A fault test mostly waits for leases.
 FAULT_TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) / 6 + 8 )))
 # Each suite ends with a few long tests, so a large machine runs the suites concurrently.
-SUITE_JOBS ?= $(shell echo $$(( $(CPU_COUNT) >= 16 ? 3 : 1 )))
-SUITES := unit-suite process-suite fault-suite
+SUITE_JOBS ?= $(shell echo $$(( $(CPU_COUNT) >= 16 ? 4 : 1 )))
+# The Slurm suite waits for five allocations of a minute each, so it starts first and runs only without sanitizers.
+SUITES := $(if $(SANITIZER),,slurm-suite) unit-suite process-suite fault-suite
 
 export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
 export PYTHONDONTWRITEBYTECODE := 1
@@ -72,7 +73,10 @@ unit-suite:
 # All builds share the duration files, so a run without sanitizers orders the runs with them.
 process-suite:
 	$(PYTEST) --numprocesses $(PROCESS_TEST_JOBS) --duration-file=build/$@.json \
-	  --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs tests
+	  --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs --ignore tests/slurm tests
+
+slurm-suite:
+	$(PYTEST) --numprocesses 2 --dist loadfile tests/slurm
 
 fault-suite:
 	$(PYTEST) --numprocesses $(FAULT_TEST_JOBS) --duration-file=build/$@.json tests/faults

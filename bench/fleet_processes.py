@@ -83,6 +83,9 @@ class Fleet:
         state_directory = self.directory / "state"
         self.start_process("scheduler", "--state-directory", state_directory, "--listen", address, "--http", "off")
 
+    def start_workers(self) -> None:
+        self.apply_events(0)
+
     def start_worker(self, index: int, elapsed_seconds: float) -> None:
         path = self.directory / f"w{index}-{len(self.processes)}"
         options = f"--name {path.name} --cpus {self.arguments.cpus} --listen 127.0.0.1:0 --disk-limit 2GiB"
@@ -116,6 +119,10 @@ class Fleet:
 
     def count_alive_cpus(self, elapsed_seconds: float) -> int:
         return int(self.arguments.cpus) * sum(end_time > elapsed_seconds for end_time in self.end_times.values())
+
+    def measure_trailing_cpu_seconds(self) -> float:
+        """Returns the capacity that the fleet holds after the job. A fixed fleet counts as released at once."""
+        return 0.0
 
     def wait_for_cleanup(self) -> bool:
         """Returns whether the workers and the store held no file of the job within the promised time."""
@@ -164,6 +171,7 @@ def run_job(fleet: Fleet, job_path: Path, tasks: list[Task]) -> dict[str, Any]:
     status = json.loads(output)
     if status["state"] != "finished":
         return {"state": status["state"], "errors": status["errors"][:1]}
+    capacity_seconds += fleet.measure_trailing_cpu_seconds()
     if not fleet.wait_for_cleanup():
         return {"state": "leaked"}
     wrong_paths, result_count = find_wrong_results(tasks, results_directory)
@@ -181,17 +189,19 @@ def run_job(fleet: Fleet, job_path: Path, tasks: list[Task]) -> dict[str, Any]:
     }
 
 
-def run_on_processes(tasks_path: Path, arguments: argparse.Namespace, faults: list[Fault]) -> dict[str, Any]:
+def run_on_processes(
+    tasks_path: Path, arguments: argparse.Namespace, faults: list[Fault], fleet_class: type[Fleet]
+) -> dict[str, Any]:
     """Uses the directory of `tasks_path`, whose tasks must be scaled by SPEEDUP and SIZE_SCALE."""
     directory = tasks_path.parent
     job_path, store_directory = directory / "job.jsonl", directory / "store"
     store_directory.mkdir()
     header = {"name": "night", "priority": 0} | ({"store": f"file://{store_directory}"} if arguments.store else {})
     job_path.write_text(json.dumps(header) + "\n" + tasks_path.read_text())
-    tasks, fleet = read_tasks(tasks_path), Fleet(directory, arguments, faults)
+    tasks, fleet = read_tasks(tasks_path), fleet_class(directory, arguments, faults)
     try:
         fleet.start_scheduler()
-        fleet.apply_events(0)
+        fleet.start_workers()
         time.sleep(1)
         return run_job(fleet, job_path, tasks)
     finally:

@@ -18,7 +18,8 @@ from pathlib import Path
 from typing import Any
 
 from fleet_faults import SCENARIOS, Fault, get_drain_seconds, list_faults
-from fleet_processes import SIZE_SCALE, SPEEDUP, run_on_processes
+from fleet_pool import PooledFleet
+from fleet_processes import SIZE_SCALE, SPEEDUP, Fleet, run_on_processes
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SIMULATOR_FIGURES = (
@@ -45,7 +46,8 @@ def run_processes(directory: Path, arguments: argparse.Namespace, faults: list[F
     program = directory / "synthetic_task"
     subprocess.run(["cc", "-O3", "-static", "-o", program, BENCH_DIRECTORY / "synthetic_task.c"], check=True)
     scales = ("--time-scale", 1 / SPEEDUP, "--size-scale", SIZE_SCALE)
-    return run_on_processes(write_tasks(directory, arguments, "--program", program, *scales), arguments, faults)
+    tasks_path = write_tasks(directory, arguments, "--program", program, *scales)
+    return run_on_processes(tasks_path, arguments, faults, PooledFleet if arguments.pool else Fleet)
 
 
 def run_simulator(directory: Path, arguments: argparse.Namespace, faults: list[Fault]) -> dict[str, Any]:
@@ -82,9 +84,12 @@ def main() -> int:
     parser.add_argument("--workers", type=int, default=30)
     parser.add_argument("--cpus", type=int, default=16)
     parser.add_argument("--store", action="store_true", help="give the job a store")
+    parser.add_argument("--pool", action="store_true", help="let `handoff pool command` start up to --workers")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout-seconds", type=float, default=480, help="for real processes")
     arguments = parser.parse_args()
+    if arguments.pool and (arguments.simulator or arguments.scenario != "steady"):
+        parser.error("--pool needs the scenario steady and real processes")
     faults = list_faults(arguments.scenario, arguments.workers, arguments.seed)
     with tempfile.TemporaryDirectory(prefix="fleet-", ignore_cleanup_errors=True) as directory:
         report = (run_simulator if arguments.simulator else run_processes)(Path(directory), arguments, faults)

@@ -6,7 +6,7 @@ execute_process(COMMAND ${notices_script} ${CMAKE_CXX_COMPILER} ${CMAKE_BINARY_D
 file(READ ${CMAKE_BINARY_DIR}/NOTICES notices)
 file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/generated/cli/notices.inc CONTENT "R\"notices(@notices@)notices\"" @ONLY)
 
-add_handoff_library(cli handoff_client handoff_server handoff_runtime)
+add_handoff_library(cli handoff_client handoff_pool handoff_server handoff_runtime)
 target_compile_definitions(handoff_cli PRIVATE HANDOFF_VERSION="${PROJECT_VERSION}")
 
 add_executable(handoff main.cc)

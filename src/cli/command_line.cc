@@ -17,6 +17,7 @@
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
+#include "pool/pool_main.h"
 #include "runtime/worker_main.h"
 #include "server/server.h"
 #include "storage/url.h"
@@ -28,6 +29,7 @@ constexpr char kComparisonGroup[] = "Switches for comparison (the defaults are t
 constexpr char kJobExitCodes[] = "Exit code: 0 finished, 1 failed or cancelled, 2 invalid job.";
 constexpr char kTaskDescription[] = "The task name, such as align/S1/L001";
 constexpr uint32_t kMaxLocalWorkers = 4096;
+constexpr uint32_t kMaxPoolWorkers = 100000;
 
 // Adds an option whose text `parse` converts to `value`.
 template <typename Value>
@@ -117,7 +119,8 @@ std::string describe_unknown_argument(const std::string& argument) {
 }
 
 // Returns the arguments for CLI11, which takes them in reverse order. It would read `[a,b]` in a list as two elements,
-// so the arguments of the program after `--array ... --` go to `program_arguments` instead.
+// so the arguments of the program after `--array ... --`, and all after `pool ... --`, go to `program_arguments`
+// instead.
 std::vector<std::string> prepare_arguments(const std::vector<std::string>& arguments,
                                            std::vector<std::string>* program_arguments) {
   std::vector<std::string> prepared;
@@ -132,8 +135,15 @@ std::vector<std::string> prepare_arguments(const std::vector<std::string>& argum
   }
   const bool is_array = std::ranges::any_of(
       prepared, [](const std::string& argument) { return argument == "--array" || argument.starts_with("--array="); });
-  const auto end = is_array && arguments.end() - separator > 2 ? separator + 2 : arguments.end();
-  prepared.insert(prepared.end(), separator, end);
+  const auto is_pool_command = [](const std::string& word, const std::string& next_word) {
+    return word == "pool" && (next_word == "slurm" || next_word == "command");
+  };
+  auto end = is_array && arguments.end() - separator > 2 ? separator + 2 : arguments.end();
+  if (separator != arguments.end() && std::ranges::adjacent_find(prepared, is_pool_command) != prepared.end()) {
+    end = separator + 1;
+  } else {
+    prepared.insert(prepared.end(), separator, end);
+  }
   program_arguments->assign(end, arguments.end());
   std::ranges::reverse(prepared);
   return prepared;
@@ -176,6 +186,7 @@ class CommandLine {
     add_cluster_commands();
     add_scheduler_command();
     add_worker_command();
+    add_pool_commands();
     add_value_checks(&app_);
   }
 
@@ -557,6 +568,37 @@ class CommandLine {
     command->add_flag("--plaintext-data", worker_.plaintext_data, "Send objects to other workers unencrypted");
   }
 
+  CLI::App* add_pool_command(CLI::App* parent, const std::string& name, PoolOptions::Backend backend,
+                             const std::string& description) {
+    CLI::App* command = add_command(parent, name, description, [this, backend]() -> CommandResult {
+      pool_.backend = backend;
+      pool_.arguments = job_.job;
+      return run_pool_command(common_, pool_);
+    });
+    command->add_option("--max-workers", pool_.max_workers, "The most workers that take tasks; 0 drains all and exits")
+        ->check(CLI::Range(0U, kMaxPoolWorkers).description(""))
+        ->required();
+    add_duration(command, "--start-timeout", pool_.start_timeout_us,
+                 "Cancel an allocation that has run for this long without a worker")
+        ->check(
+            [](const std::string& text) { return parse_duration(text).value_or(1) <= 0 ? "must be positive" : ""; });
+    add_directory(command, "--directory", pool_.directory,
+                  "For the pool's files (default: ~/.local/state/handoff/pools)");
+    return command;
+  }
+
+  void add_pool_commands() {
+    CLI::App* pool = app_.add_subcommand("pool", "Start and stop workers as the jobs need them")->require_subcommand(1);
+    add_pool_command(pool, "slurm", PoolOptions::Backend::kSlurm, "Submit a Slurm job for each worker")
+        ->footer("The options of sbatch follow --, as in: -- --cpus-per-task 16 --mem 64G --time 8:00:00")
+        ->add_option("--worker-option", pool_.worker_arguments, "Passed on, as in --worker-option=--disk-limit=200GiB")
+        ->allow_extra_args(false);
+    add_pool_command(pool, "command", PoolOptions::Backend::kCommand, "Run a command for each worker")
+        ->footer(
+            "The command follows --. Each run of it is one worker until it exits, and must pass the variable "
+            "HANDOFF_ALLOCATION on to that worker.");
+  }
+
   CLI::App app_{"Runs graphs of tasks on a cluster and hands their files from worker to worker.", "handoff"};
   std::map<const CLI::App*, std::function<CommandResult()>> actions_;
 
@@ -566,6 +608,7 @@ class CommandLine {
   LocalClusterOptions cluster_;
   ServerOptions server_;
   WorkerOptions worker_;
+  PoolOptions pool_;
   ReproduceArguments reproduce_;
   uint32_t job_id_ = 0;
   uint32_t attempt_ = 0;

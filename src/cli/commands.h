@@ -18,6 +18,7 @@ namespace handoff {
 
 class SchedulerClient;
 struct CompiledJob;
+struct PoolOptions;
 namespace pb {
 class AttemptReport;
 class TaskSpec;
@@ -119,6 +120,10 @@ CommandResult run_explain_command(const CommonArguments& common, uint32_t job, c
 // An `attempt` of 0 is the running or last one.
 CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, uint32_t attempt,
                                bool follow);
+
+// ---- pool_command.cc ----
+
+CommandResult run_pool_command(const CommonArguments& common, PoolOptions options);
 
 // ---- cluster_commands.cc ----
 

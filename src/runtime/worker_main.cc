@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "base/random.h"
+#include "base/utf8.h"
 #include "net/socket.h"
 #include "protocol/environment.h"
 #include "runtime/exit_report.h"
@@ -58,6 +59,7 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
   for (const StoredReplica& replica : resources.directory_state.replicas) {
     capacity_bytes += replica.content.size_bytes;
   }
+  const char* const allocation = std::getenv("HANDOFF_ALLOCATION");
   return {.name = options.name.empty() ? asio::ip::host_name() : options.name,
           .incarnation = generate_random_id(),
           .machine_id = read_machine_id(),
@@ -71,6 +73,7 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
           .time_limit_us = options.time_limit_us,
           .environment = EnvironmentDigests::hash_own_environment().format_text(),
           .zone = options.zone,
+          .allocation = allocation == nullptr ? "" : replace_invalid_utf8(allocation),
           .is_ephemeral = options.is_ephemeral};
 }
 

@@ -83,6 +83,7 @@ std::function<std::string()> Scheduler::take_snapshot() {
 pb::ClientReply Scheduler::answer_query(const pb::ClientRequest& request) const {
   pb::ClientReply reply;
   handoff::answer_query(*core_, request, &reply);
+  requests_->get_pools().add_notes(&reply);
   return reply;
 }
 

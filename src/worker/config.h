@@ -34,6 +34,7 @@ struct Config {
   ResourceCounts resource_counts;
   std::string environment;  // Hello.environment.
   std::string zone;
+  std::string allocation;
   bool is_ephemeral = false;  // Hello.is_ephemeral.
 
   // The duration of the drain that ends at `time_limit_us`.

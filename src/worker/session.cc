@@ -49,6 +49,7 @@ void Worker::dispatch_event(const Connected& event) {
   hello->set_machine_id(context_.config.machine_id);
   hello->set_environment(context_.config.environment);
   hello->set_zone(context_.config.zone);
+  hello->set_allocation(context_.config.allocation);
   hello->set_lock_id(context_.config.lock_id);
   hello->set_location_id(context_.config.location_id);
   for (const auto& [job, token] : identity_.job_tokens) {

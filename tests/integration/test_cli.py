@@ -14,6 +14,7 @@ COMMANDS = [
     *["run", "submit", "validate", "collect", "wait", "cancel", "put"],
     *["status", "jobs", "tasks", "objects", "events", "workers", "logs", "explain"],
     *["scheduler", "worker", "worker drain", "access create", "cluster start", "cluster stop"],
+    *["pool slurm", "pool command"],
 ]
 
 

@@ -132,9 +132,12 @@ void RequestHandler::handle_request(ConnectionId connection, const pb::ClientReq
     return;
   } else if (request.has_drain_worker()) {
     handle_drain(request.drain_worker(), &reply);
+  } else if (request.has_pool()) {
+    pools_.handle_request(connection, request.pool(), &reply);
   } else {
     answer_query(core_, request, &reply);
   }
+  pools_.add_notes(&reply);
   core_.send_reply(connection, reply);
 }
 
@@ -180,6 +183,7 @@ void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::Cli
 void RequestHandler::handle_disconnect(ConnectionId connection) {
   remove_pending_request(connection);
   environment_requests_.erase(connection);
+  pools_.handle_disconnect(connection);
   const auto submit = std::ranges::find(pending_submits_, connection, &PendingSubmit::connection);
   if (submit == pending_submits_.end()) return;
   core_.abandon_submit(submit->token);
@@ -221,6 +225,7 @@ bool RequestHandler::try_answer(ConnectionId connection, const PendingRequest& p
     if (is_collector && collect.include_digests()) core_.add_digests(connection, pending.job, &reply);
   }
   if (job != nullptr) *reply.mutable_job_status() = build_job_status(core_, *job);
+  pools_.add_notes(&reply);
   core_.send_reply(connection, reply);
   return true;
 }

@@ -1,6 +1,7 @@
-// Client requests that change the state or wait for it: submit, upload, collect, cancel and drain.
+// Client requests that change the state or wait for it: submit, upload, collect, cancel, drain and pool.
 #pragma once
 
+#include "scheduler/api/pool_registry.h"
 #include "scheduler/core/core.h"
 
 namespace handoff {
@@ -8,7 +9,9 @@ namespace handoff {
 class RequestHandler {
  public:
   // `core` must outlive the handler.
-  explicit RequestHandler(Core& core) : core_(core), view_(core.get_view()) {}
+  explicit RequestHandler(Core& core) : core_(core), view_(core.get_view()), pools_(core) {}
+
+  const PoolRegistry& get_pools() const { return pools_; }
 
   void handle_submit(ConnectionId connection, const std::string& token, std::shared_ptr<Job> job);
   void handle_request(ConnectionId connection, const pb::ClientRequest& request);
@@ -54,6 +57,7 @@ class RequestHandler {
 
   Core& core_;
   const CoreView view_;
+  PoolRegistry pools_;
   std::deque<PendingSubmit> pending_submits_;
   absl::btree_map<ConnectionId, PendingEnvironmentRequest> environment_requests_;
   absl::flat_hash_map<ConnectionId, PendingRequest> pending_requests_;

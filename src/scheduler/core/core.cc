@@ -271,6 +271,7 @@ void Core::notify_policy() {
   const std::vector<WorkerIndex> workers = std::exchange(state_.changed_workers, {});
   for (const WorkerIndex index : workers) state_.get_worker(index).is_changed = false;
   policy_->handle_changes(delivered_changes_, workers);
+  if (observer_) observer_(delivered_changes_);
 }
 
 absl::btree_set<JobId> Core::finish_turn() {

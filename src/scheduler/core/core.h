@@ -16,6 +16,8 @@ class Core {
 
   CoreView get_view() const { return CoreView(state_); }
   const Policy& get_policy() const { return *policy_; }
+  // `observer` gets the same changes as the policy.
+  void set_change_observer(std::function<void(std::span<const Change>)> observer) { observer_ = std::move(observer); }
 
   // See Scheduler for these.
   absl::Status restore_snapshot(std::string_view snapshot, uint64_t journal_position);
@@ -65,6 +67,7 @@ class Core {
 
   State state_;
   std::unique_ptr<Policy> policy_;
+  std::function<void(std::span<const Change>)> observer_;
   Policy::TurnResult turn_result_;
   std::vector<Change> delivered_changes_;
   bool has_ticked_ = false;

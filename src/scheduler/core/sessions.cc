@@ -389,6 +389,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.data_address = hello.data_address();
   worker.machine_id = hello.machine_id();
   worker.zone_name = hello.zone();
+  worker.allocation = hello.allocation();
   worker.environment = hello.environment();
   worker.environment_hash = hash_bytes(worker.environment).low;
   set_lifetime(state, worker, hello.lifetime_us());

@@ -194,6 +194,7 @@ struct WorkerEntry {
   std::string data_address;
   uint64_t machine_id = 0;
   std::string zone_name;    // Hello.zone.
+  std::string allocation;   // Hello.allocation.
   std::string environment;  // Hello.environment.
   uint64_t environment_hash = 0;
   uint32_t cpus = 0;

@@ -45,6 +45,7 @@ class SchedulerTest : public testing::Test {
     hello.set_name(std::to_string(worker_id));
     hello.set_cpus(cpus);
     hello.set_is_ephemeral(ephemeral_worker_ids_.contains(worker_id));
+    hello.set_allocation(allocations_[worker_id]);
     hello.set_disk_limit_bytes(kDiskLimitBytes);
     hello.mutable_replicas()->Add(replicas.begin(), replicas.end());
     send_message(worker_id, message);
@@ -147,6 +148,7 @@ class SchedulerTest : public testing::Test {
   std::map<uint64_t, std::vector<pb::AttemptId>> assigned_attempts_;  // By worker id.
   std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.
   std::set<uint64_t> ephemeral_worker_ids_;
+  std::map<uint64_t, std::string> allocations_;  // By worker id.
   pb::ClientReply last_client_reply_;
   std::unique_ptr<Scheduler> scheduler_;
   std::vector<std::string> journal_;

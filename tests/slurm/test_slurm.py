@@ -1,83 +1,11 @@
-"""The Slurm script, on a Slurm of one node that the test starts on loopback."""
+"""The Slurm script, and the short cases of `handoff pool slurm`."""
 
-import os
 import re
-import shutil
-import subprocess
-from contextlib import ExitStack
+import signal
 
-import pytest
-from harness import BINARY, REPOSITORY, Cluster, reserve_port, wait_until
+from harness import REPOSITORY, Cluster, make_wait_command, wait_until
 
 SCRIPT = REPOSITORY / "packaging/slurm/handoff-worker.sbatch"
-# The daemons listen on the address of the host name, whatever the configuration says, and have no authentication.
-ON_LOCALHOST = ["unshare", "--uts", "sh", "-c", 'hostname localhost && exec "$@"', "sh"]
-
-pytestmark = pytest.mark.skipif(
-    not shutil.which("slurmctld") or subprocess.run([*ON_LOCALHOST, "true"], capture_output=True).returncode != 0,
-    reason="needs slurmctld, slurmd, slurm-client and a UTS namespace (root with CAP_SYS_ADMIN)",
-)
-
-CONFIGURATION = """
-ClusterName=test
-SlurmctldHost=localhost(127.0.0.1)
-SlurmctldPort={controller_port}
-SlurmdPort={node_port}
-CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
-AuthType=auth/none
-CredType=cred/none
-SlurmUser=root
-StateSaveLocation={directory}/state
-SlurmdSpoolDir={directory}/spool
-SlurmctldPidFile={directory}/slurmctld.pid
-SlurmdPidFile={directory}/slurmd.pid
-MailProg=/bin/true
-ProctrackType=proctrack/linuxproc
-TaskPlugin=task/none
-SelectType=select/cons_tres
-SelectTypeParameters=CR_CPU_Memory
-SlurmdParameters=config_overrides
-NodeName=node NodeAddr=127.0.0.1 CPUs=4 RealMemory=2000 Gres=gpu:2
-GresTypes=gpu
-PreemptType=preempt/partition_prio
-PreemptMode=CANCEL
-PartitionName=main Nodes=node Default=YES GraceTime=300
-PartitionName=urgent Nodes=node PriorityTier=2
-"""
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    cluster = Cluster(tmp_path / "cluster")
-    try:
-        cluster.start_scheduler()
-        yield cluster
-    finally:
-        cluster.close()
-
-
-@pytest.fixture
-def run_slurm_command(cluster, tmp_path):
-    (tmp_path / "scratch").mkdir()
-    environment = {**cluster.environment, "SLURM_CONF": str(tmp_path / "slurm.conf")}
-    environment |= {"PATH": f"{BINARY.parent}:{os.environ['PATH']}", "HANDOFF_SCRATCH": str(tmp_path / "scratch")}
-
-    def run(*command):
-        return subprocess.run(command, env=environment, cwd=tmp_path, stdout=subprocess.PIPE, text=True).stdout
-
-    with reserve_port() as controller, reserve_port() as node, ExitStack() as teardown:
-        ports = {"controller_port": controller.getsockname()[1], "node_port": node.getsockname()[1]}
-        (tmp_path / "slurm.conf").write_text(CONFIGURATION.format(directory=tmp_path, **ports))
-        # No configured plugin uses cgroups, but slurmd's autodetection fails without /sys/fs/cgroup.
-        (tmp_path / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
-        (tmp_path / "gres.conf").write_text("Name=gpu File=/dev/null\nName=gpu File=/dev/zero\n")
-        for command in (["slurmctld", "-D"], ["slurmd", "-D", "-N", "node"]):
-            daemon = teardown.enter_context(subprocess.Popen([*ON_LOCALHOST, *command], env=environment))
-            teardown.callback(daemon.terminate)
-        wait_until(lambda: "idle" in run("sinfo"), "the Slurm node is idle")
-        yield run
-        run("scancel", "--me")
-        wait_until(lambda: not run("squeue", "--noheader"), "every Slurm job has ended")
 
 
 def test_array_of_workers_runs_job_and_drains_on_cancel(cluster, run_slurm_command, tmp_path):
@@ -171,3 +99,41 @@ def test_cancel_of_a_local_run_removes_its_temporary_cluster(run_slurm_command, 
     run_slurm_command("scancel", "--me")
     wait_until(lambda: not run_slurm_command("squeue", "--noheader"), "every Slurm job has ended")
     wait_until(lambda: not list((tmp_path / "scratch").iterdir()), "the directory is removed", timeout=10)
+
+
+def test_pool_keeps_its_jobs_across_a_restart_and_withdraws_queued_ones(cluster, run_slurm_command, tmp_path):
+    cluster.environment |= {"SQUEUE_PARTITION": "urgent", "SBATCH_ARRAY_INX": "1-3", "PATH": "/usr/bin:/bin"}
+    arguments = ["pool", "slurm", "--max-workers=3", "--worker-option=--listen=127.0.0.1:0", "--", "-c3", "--mem=500M"]
+    arguments.append(f"--chdir={tmp_path}")
+    cluster.submit([{"name": "unfit", "command": "true", "cpus": 4}])
+    pool = cluster.spawn("pool", *arguments)
+    gate = make_wait_command(tmp_path / "gate")
+    job_id = cluster.submit([{"name": f"t{index}", "command": gate, "cpus": 3} for index in range(5)])
+
+    def has_requested_two_workers():
+        return any(note.endswith("has requested 2 workers") for note in cluster.get_status(job_id)["notes"])
+
+    wait_for_worker_state(cluster, "active")
+    wait_until(has_requested_two_workers)
+    pool.kill()
+    wait_until(lambda: not has_requested_two_workers())
+    pool = cluster.spawn("pool", *arguments)
+    wait_until(has_requested_two_workers)
+    (tmp_path / "gate").touch()
+    cluster.run("wait", job_id)
+    wait_until(lambda: not run_slurm_command("squeue", "--noheader"), "every Slurm job has ended")
+    assert run_slurm_command("squeue", "--noheader", "--states=all", "--format=%i", "--sort=i").split() == list("123")
+    pool.send_signal(signal.SIGINT)
+    assert pool.wait() == 0
+
+
+def test_pool_says_why_sbatch_or_the_worker_fails(cluster, run_slurm_command, tmp_path):
+    job_id = cluster.submit([{"name": "t", "command": "true"}])
+    for arguments, expected_text in [
+        (["--", "--partition=missing"], "invalid partition"),
+        (["--worker-option=--bogus", "--", "--mem=100M", f"--chdir={tmp_path}"], "unknown command or argument --bogus"),
+    ]:
+        pool = cluster.spawn("pool", "pool", "slurm", "--max-workers=50", *arguments)
+        wait_until(lambda text=expected_text: text in str(cluster.get_status(job_id)["notes"]), expected_text)
+        pool.terminate()
+        assert pool.wait() == 0

@@ -1,0 +1,65 @@
+#include "scheduler/api/pool_registry.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include "scheduler/api/pool_demand.h"
+
+namespace handoff {
+
+PoolRegistry::PoolRegistry(Core& core) : core_(core), view_(core.get_view()), ready_index_(view_) {
+  core.set_change_observer([this](std::span<const Change> changes) { ready_index_.handle_changes(changes); });
+}
+
+bool PoolRegistry::is_responsive(const Pool& pool) const {
+  // A pool is silent while it waits for a busy Slurm controller.
+  constexpr TimeUs kMaxSilenceUs = 120 * kSecond;
+  return view_.get_time() - pool.heard_at < kMaxSilenceUs;
+}
+
+void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest& request, pb::ClientReply* reply) {
+  const auto [entry, is_new] = pools_.try_emplace(request.name());
+  if (!is_new && !request.takes_over() && entry->second.request.instance() != request.instance()) {
+    return reply->set_error(
+        fmt::format("another `handoff pool` with the same arguments has taken over pool {}", request.name()));
+  }
+  entry->second = {request, connection, view_.get_time()};
+  if (view_.get_awaited_worker_count() > 0) return reply->mutable_pool_demand()->set_is_recovering(true);
+
+  const absl::flat_hash_set<std::string> drained_ids(request.drained_allocations().begin(),
+                                                     request.drained_allocations().end());
+  for (const WorkerIndex index : view_.get_live_workers()) {
+    const std::optional<std::string_view> id = find_allocation_id(view_.get_worker(index), request.name());
+    if (id && drained_ids.contains(std::string(*id))) core_.drain_worker(index, std::nullopt);
+  }
+  // So a pool with GPUs starts no worker for the tasks that a pool without them can run.
+  std::vector<pb::WorkerShape> preferred_shapes;
+  for (const auto& [name, pool] : pools_) {
+    const pb::PoolRequest& other = pool.request;
+    if (is_responsive(pool) && other.has_shape() && other.max_workers() > 0 && other.problem().empty() &&
+        other.shape().resources_size() < request.shape().resources_size())
+      preferred_shapes.push_back(other.shape());
+  }
+  *reply->mutable_pool_demand() = measure_pool_demand(view_, ready_index_, request, preferred_shapes);
+}
+
+void PoolRegistry::handle_disconnect(ConnectionId connection) {
+  absl::erase_if(pools_, [&](const auto& entry) { return entry.second.connection == connection; });
+}
+
+void PoolRegistry::add_notes(pb::ClientReply* reply) const {
+  const auto add_job_notes = [&](pb::JobStatus& status) {
+    if (status.state() != "running") return;
+    for (const auto& [name, pool] : pools_) {
+      if (!is_responsive(pool)) continue;
+      if (const uint32_t count = pool.request.requested_count(); count > 0)
+        status.add_notes(fmt::format("pool {} has requested {} worker{}", name, count, count == 1 ? "" : "s"));
+      if (!pool.request.problem().empty())
+        status.add_notes(fmt::format("pool {} cannot start workers: {}", name, pool.request.problem()));
+    }
+  };
+  if (reply->has_job_status()) add_job_notes(*reply->mutable_job_status());
+  std::ranges::for_each(*reply->mutable_jobs(), add_job_notes);
+}
+
+}  // namespace handoff

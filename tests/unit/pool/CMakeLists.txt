@@ -1,0 +1,1 @@
+add_handoff_test(pool handoff_pool SINGLE_THREADED)
