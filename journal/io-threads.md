@@ -17,7 +17,8 @@ times can be compared there. Recovery times cannot.
 | **The state machine, in batches** | Chosen. An I/O thread decrypts and parses the heartbeat, and does not wake the loop for it. All promises about leases hold as before. With 10,000 idle workers, 2 to 3% of the loop's time goes to heartbeats |
 
 The wrong guess was that heartbeats were all of the idle cost. Without the system calls the loop still took 8 to 9%, and three
-fifths of that were scans of all workers in every tick.
+fifths of that were scans of all workers in every tick. Before the change, a quiet machine needed 25% of the loop, and the busy one had not
+connected the 10,000 workers after 90 s.
 
 ## The way of a frame
 
@@ -39,7 +40,8 @@ The estimate of 1.4 times the rate was made for 4,000 workers, where system call
 
 A small job pays for the further wake-ups. The control workload (4,001 tasks on 8 real workers) took 4.28 s instead of 4.13 s, the medians of four
 alternating runs, and the scheduler's CPU time per task rose from 114 to 170 µs. Serving up to 100 connections with one thread then lowered it from 227
-to 196 µs on a later commit, with the same makespan. Eight handshake threads took 32 file descriptors, and broke two tests' bound on them; there are at most four.
+to 196 µs on a later commit, with the same makespan. Checking for unread input once per interval lowered it from 102 to 98 µs with emulated workers, against 78 µs without I/O threads.
+Eight handshake threads took 32 file descriptors, and broke two tests' bound on them; there are at most four.
 
 ## The listener evicted its own work
 
