@@ -58,6 +58,7 @@ describes the present.
 | [kept-logs-are-files](kept-logs-are-files.md) | Failing a task that reopens a log, in place of pipes and a second attempt |
 | [temporary-directory](temporary-directory.md) | A `TMPDIR` that containers have and that sockets fit in |
 | [constant-directory](constant-directory.md) | One working directory for all attempts, so that CRAM files are reproducible |
+| [containers](containers.md) | Versions, unpacking and disk space of images, and what a container sees |
 | [task-inputs](task-inputs.md) | Copies, overlays and links for inputs |
 | [task-overhead](task-overhead.md) | The worker's cost per task |
 | [empty-slots](empty-slots.md) | The time between two tasks |
