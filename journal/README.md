@@ -19,7 +19,8 @@ describes the present.
 | [dispatch-rules](dispatch-rules.md) | File order, time limits, scarce resources, and the rules that dispatch can do without |
 | [work-stealing](work-stealing.md) | Which steals pay, and slow workers |
 | [disk-admission](disk-admission.md) | Jobs that write many times the disks |
-| [replication](replication.md) | Which objects get a second copy |
+| [replication](replication.md) | The first rule for second copies |
+| [risk-model](risk-model.md) | Copies under bursts, zones and time limits; which losses count against a task; drains |
 | [broadcast](broadcast.md) | Chains and trees for an object that every worker reads |
 | [priorities](priorities.md) | Job priorities in a worker's own queue |
 | [scheduler-throughput](scheduler-throughput.md) | The scheduler's throughput, CPU time and stalls |

@@ -1,5 +1,7 @@
 # Cost-aware replication
 
+[One model of risk](risk-model.md) has replaced this rule.
+
 ## Problem
 
 Inputs are deleted as soon as their consumers commit, so one lost late output reruns a whole batch. The goal, for 400
