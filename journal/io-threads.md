@@ -17,7 +17,8 @@ times can be compared there. Recovery times cannot.
 | **The state machine, in batches** | Chosen. An I/O thread decrypts and parses the heartbeat, and does not wake the loop for it. All promises about leases hold as before. With 10,000 idle workers, 2 to 3% of the loop's time goes to heartbeats |
 
 The wrong guess was that heartbeats were all of the idle cost. Without the system calls the loop still took 8 to 9%, and three
-fifths of that were scans of all workers in every tick. Before the change, a quiet machine needed 25% of the loop, and the busy one had not
+fifths of that were scans of all workers in every tick. With those scans once a second, it took 3%. Before the I/O threads,
+a quiet machine needed 25% of the loop, and the busy one had not
 connected the 10,000 workers after 90 s.
 
 ## The way of a frame
