@@ -79,8 +79,11 @@ void record_location(State& state, const WorkerEntry& worker, uint64_t location_
     record.set_is_replaced(false);
   });
   if (!is_new) return;
-  for (const auto& other : state.workers) {
-    if (other.get() == &worker || other->record.location_id() != location_id || other->record.is_replaced() ||
+  const std::vector neighbors(state.workers_by_location.lower_bound({location_id, 0}),
+                              state.workers_by_location.upper_bound({location_id, kNone}));
+  for (const WorkerIndex index : neighbors | std::views::values) {
+    const WorkerEntry* other = &state.get_worker(index);
+    if (other == &worker || other->record.location_id() != location_id || other->record.is_replaced() ||
         (other->connection != 0 && state.is_responsive(*other)))
       continue;
     update_worker_record(state, *other, [](pb::WorkerRecord& record) { record.set_is_replaced(true); });

@@ -113,6 +113,7 @@ bool has_only_timed_drains(const State& state) {
 void measure_pool(State& state) {
   measure_protection(state);
   AdmissionState& admission = state.admission;
+  admission.is_pool_outdated = false;
   admission.max_output_bytes = 0;
   for (const auto& [need_bytes, id] : get_started_jobs(state)) {
     admission.max_output_bytes = std::max(admission.max_output_bytes, state.live_jobs.at(id)->booking.max_output_bytes);
@@ -136,6 +137,10 @@ void measure_pool(State& state) {
   const int64_t copy_count = worker_count == 1 || state.options.protection_mode == ProtectionMode::kNone ? 1 : 2;
   if (std::exchange(admission.copy_count, copy_count) == copy_count) return;
   for (const JobId id : state.live_jobs | std::views::keys) admission.outdated_profiles.insert(id);
+}
+
+void update_pool(State& state) {
+  if (state.admission.is_pool_outdated) measure_pool(state);
 }
 
 const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state) {

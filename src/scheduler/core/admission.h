@@ -20,6 +20,9 @@ inline constexpr uint64_t kMaxDiskBytes = uint64_t{1} << 48;
 
 // Recomputes the capacity of the pool. Linear in the workers.
 void measure_pool(State& state);
+// Calls measure_pool if the pool is outdated. Joins and losses only mark it so, because thousands can follow each
+// other. Call this before any other event that reads the pool or State::protection.
+void update_pool(State& state);
 
 // Looks for better serial orders for the jobs whose orders need over half of the pool.
 void revise_large_orders(State& state);

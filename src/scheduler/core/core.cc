@@ -14,6 +14,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/journal_conflicts.h"
 #include "scheduler/core/loss_evidence.h"
+#include "scheduler/core/preloads.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
@@ -136,6 +137,7 @@ void Core::set_time(TimeUs now, int64_t unix_ms) {
 
 void Core::handle_tick() {
   check_sessions(state_);
+  update_pool(state_);
   expire_absences(state_);
   postpone_missing_deadlines(state_);
   revise_large_orders(state_);
@@ -144,7 +146,9 @@ void Core::handle_tick() {
   state_.last_tick_at = state_.now;
   record_verified_generation(state_);
   has_ticked_ = true;
-  if (state_.now - state_.last_slow_tick_at < std::min(state_.options.lease_us / 20, 250 * kMillisecond)) return;
+  const TimeUs slow_interval_us = std::max(std::min(state_.options.lease_us / 20, 250 * kMillisecond),
+                                           get_worker_scan_interval(state_.options, state_.live_workers.size()));
+  if (state_.now - state_.last_slow_tick_at < slow_interval_us) return;
   advance_loss_history(state_, state_.now - std::max(state_.started_at, state_.last_slow_tick_at));
   state_.last_slow_tick_at = state_.now;
   handle_slow_tick();
@@ -187,7 +191,9 @@ void Core::handle_worker_frame(ConnectionId connection, const pb::WorkerFrame& f
   }
   WorkerEntry& worker = state_.get_worker(known->second);
   if (frame.session_epoch() != worker.record.session_epoch()) return;
+  update_pool(state_);
   record_contact(state_, worker);
+  preload_frame(state_, worker, frame);
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (worker.connection != connection) break;
     handle_worker_message(state_, worker, message);
@@ -219,6 +225,7 @@ void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects(
 
 absl::StatusOr<JobId> Core::submit_job(const std::string& token, std::shared_ptr<Job> job) {
   HANDOFF_CHECK(can_submit_job(token, *job), "awaited_worker_count={}", state_.awaited_worker_count);
+  update_pool(state_);
   return accept_job(state_, token, std::move(job));
 }
 
@@ -237,6 +244,7 @@ void Core::drain_worker(WorkerIndex worker, std::optional<uint64_t> kill_after_m
 }
 
 void Core::request_uploads(ConnectionId connection, const pb::UploadRequest& request, pb::ClientReply* reply) {
+  update_pool(state_);
   notify_policy();  // It suggests the targets.
   Job* job = state_.find_live_job(request.job());
   if (job != nullptr && !job->is_held()) handle_upload(state_, *job, connection, request, reply);
@@ -279,6 +287,7 @@ absl::btree_set<JobId> Core::finish_turn() {
     notify_policy();
     decide_tasks(state_);
   }
+  update_pool(state_);
   process_object_worklists(state_);
   start_waiting_copies(state_);
   process_storage_queues(state_);

@@ -170,6 +170,7 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
     return;
   }
   auto& period = failed_sources[source.index];
+  source.health.may_be_failed_source = true;
   // The receiver may wait for each of the relays in turn, while these fail with the source.
   const TimeUs source_gap_us = state.now - std::exchange(source.health.last_failed_to_serve_at, state.now);
   if (source_gap_us > 3 * lease_us / 2 + kSilenceTimeoutUs ||

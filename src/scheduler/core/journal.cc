@@ -176,6 +176,7 @@ bool apply_worker_record(State& state, const pb::WorkerRecord& record) {
   state.get_worker(record.index()).index = record.index();
   state.get_worker(record.index()).record = record;
   state.workers_by_id[record.worker_id()] = record.index();
+  if (record.location_id() != 0) state.workers_by_location.emplace(record.location_id(), record.index());
   return true;
 }
 

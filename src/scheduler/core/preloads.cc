@@ -40,6 +40,21 @@ void preload_objects(const State& state, const JobObjects& objects) {
       });
 }
 
+void preload_commit(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  preload_task(job, task);
+  preload_in_stages(job.get_inputs(task), [&](ObjectIndex input) {
+    preload_object(job, input);
+    preload_slot(worker.input_user_counts, job.get_key(input));
+  });
+  preload_in_stages(job.get_outputs(task), [&](ObjectIndex output) {
+    preload_object(job, output);
+    preload_slot(worker.replicas, job.get_key(output));
+  });
+  preload_in_stages(job.plan->task_consumers[task], [&](TaskIndex consumer) { preload_task(job, consumer); });
+  preload_in_stages(job.get_inputs(task), [&](ObjectIndex input) { preload_booking(job, input); });
+  preload_in_stages(job.get_outputs(task), [&](ObjectIndex output) { preload_booking(job, output); });
+}
+
 }  // namespace
 
 void preload_source(const WorkerEntry& worker) {
@@ -47,6 +62,22 @@ void preload_source(const WorkerEntry& worker) {
   preload_value(worker.health.exclusion);
   preload_value(worker.replicas);
   preload_value(worker.outgoing);
+}
+
+void preload_frame(const State& state, const WorkerEntry& worker, const pb::WorkerFrame& frame) {
+  JobObjects objects;
+  for (const pb::WorkerMessage& message : frame.messages()) {
+    if (message.has_fetch_finished()) {
+      const pb::ObjectId& id = message.fetch_finished().id();
+      preload_slot(worker.downloads, make_key(id.job(), id.object()));
+      add_valid_object(state, id.job(), id.object(), objects);
+    } else if (message.has_attempt_finished()) {
+      const pb::AttemptId& id = message.attempt_finished().id();
+      if (const Job* job = state.find_live_job(id.job()); job != nullptr && id.task() < job->tasks.size())
+        preload_commit(*job, id.task(), worker);
+    }
+  }
+  preload_objects(state, objects);
 }
 
 void preload_listed_objects(const State& state, const std::deque<Key>& keys) {

@@ -23,6 +23,8 @@ inline void preload_task(const Job& job, TaskIndex task) {
 
 // Preloads the fields of a worker that the start and the end of a download from it read.
 void preload_source(const WorkerEntry& worker);
+// For the reports of attempts and downloads in `frame`, whose ids may be invalid.
+void preload_frame(const State& state, const WorkerEntry& worker, const pb::WorkerFrame& frame);
 // For the first kPreloadBatchSize objects of a worklist.
 void preload_listed_objects(const State& state, const std::deque<Key>& keys);
 void preload_assignment(const Job& job, TaskIndex task, const WorkerEntry& worker);

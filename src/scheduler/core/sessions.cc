@@ -292,6 +292,7 @@ void check_silence(State& state, WorkerEntry& worker) {
   if (state.is_responsive(worker)) return;
   if (std::exchange(worker.silence_handled_at, state.now) < worker.last_heard_at) {
     state.notify_change({Change::kWorkerChanged, 0, worker.index});
+    state.metrics.lookup_count += worker.replicas.size();
     for (const Key key : worker.list_replicas()) {
       if (requires_protection(state.get_job(key), get_index(key)))
         state.worklists.underreplicated_objects.push_back(key);
@@ -416,7 +417,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   list_kept_replicas(state, worker, renamed ? *renamed : hello, &welcome);
   set_silent(state, worker, false);
   set_session(state, worker, SessionState::kConnecting);
-  measure_pool(state);
+  state.admission.is_pool_outdated = true;
   worker.connection = connection;
   state.workers_by_connection[connection] = worker.index;
   *state.outbox.add_message(worker)->mutable_welcome() = std::move(welcome);
@@ -480,6 +481,7 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
                              job.graph->get_object_name(id.object), id.job));
   forget_replica(state, job, id.object, worker);
   // That explains the failed downloads from this worker.
+  if (!std::exchange(worker.health.may_be_failed_source, false)) return;
   for (const WorkerIndex index : state.live_workers) state.get_worker(index).health.failed_sources.erase(worker.index);
 }
 
@@ -531,7 +533,7 @@ void remove_worker(State& state, WorkerEntry& worker, bool is_drained) {
   worker.last_heartbeat.set_bytes_stored(0);
   forget_transfer_failures(worker);
   worker.health.exclusion = Exclusion::kNone;
-  measure_pool(state);
+  state.admission.is_pool_outdated = true;
 }
 
 void handle_worker_exited(State& state, const pb::WorkerExited& message) {
@@ -550,6 +552,7 @@ void check_sessions(State& state) {
   if (state.was_paused() && state.last_tick_at < state.no_submit_before) {
     state.no_submit_before += state.now - state.last_tick_at;
   }
+  if (state.now < state.next_session_check_at && !state.was_paused()) return;
   extend_loss_deadline(state);
   // Losing a worker takes time in proportion to its replicas, so a mass loss is spread over several ticks.
   const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorkerLoss);
@@ -570,6 +573,8 @@ void check_sessions(State& state) {
       state.outbox.add_message(worker)->mutable_check_digest()->set_digest(worker.digest);
     }
   }
+  if (!budget.is_spent())
+    state.next_session_check_at = state.now + get_worker_scan_interval(state.options, state.live_workers.size());
   // Once the leases of the previous process have expired, the configured lease is the longest.
   const auto lease_us = static_cast<uint64_t>(state.options.lease_us);
   if (state.cluster.lease_us() != lease_us && state.now > state.no_loss_before) {

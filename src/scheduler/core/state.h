@@ -54,6 +54,7 @@ struct AdmissionState {
   int64_t largest_disk_bytes = 0;
   int64_t largest_limit_bytes = 0;  // The largest disk without temporary reductions, such as overdue deletes.
   int64_t copy_count = 2;
+  bool is_pool_outdated = false;  // A worker has joined or left since measure_pool. See update_pool.
 };
 
 // The core's own search for a task of a stalled job that can run.
@@ -134,6 +135,7 @@ struct State {
   std::vector<WorkerIndex> live_workers;
   absl::flat_hash_map<uint64_t, WorkerIndex> workers_by_id;
   absl::flat_hash_map<ConnectionId, WorkerIndex> workers_by_connection;
+  absl::btree_set<std::pair<uint64_t, WorkerIndex>> workers_by_location;  // By each location_id that they have had.
   absl::btree_set<uint64_t> foreign_worker_ids;  // Refused for their cluster id or history, which is logged once.
   uint32_t awaited_worker_count = 0;
   // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
@@ -154,6 +156,7 @@ struct State {
   TimeUs started_at = 0;
   TimeUs last_tick_at = 0;
   TimeUs last_slow_tick_at = 0;
+  TimeUs next_session_check_at = 0;
   TimeUs stale_reports_until = 0;  // Until then, a report may have waited through a pause of the scheduler.
   TimeUs no_loss_before = 0;       // No worker is declared lost before this.
   TimeUs no_submit_before = 0;     // With `unreported_workers`, no job is created before a tick at this time.

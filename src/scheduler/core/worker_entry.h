@@ -148,6 +148,7 @@ struct WorkerHealth {
   TimeUs push_failed_until = 0;  // After a failed transfer with a client, uploads and copies go elsewhere until then.
   TimeUs next_self_probe_at = 0;
   bool has_failed_self_probe = false;  // Its last connection to its own data port has failed.
+  bool may_be_failed_source = false;   // If false, no worker has this one in its `failed_sources`.
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
   std::vector<Key> unreachable_replicas;  // They cannot be recomputed, and their consumers wait for the next handshake.
 

@@ -31,10 +31,12 @@ void count_request(PolicyState& state, WorkerState& worker, SourceQueue& queue, 
     worker.broadcast_count += request.is_broadcast ? sign : 0;
     queue.load.active_bytes += bytes;
     queue.load.transfer_count += sign;
-  } else if ((queue.unstarted_count += sign) == 0) {
-    queue.unstarted_requests.clear();
-    queue.open_priority = queue.waiting_priority = SourceQueue::kUnlisted;
+    return;
   }
+  queue.unstarted_count += sign;
+  if (queue.unstarted_count > 0) return;
+  queue.unstarted_requests.clear();
+  queue.open_priority = queue.waiting_priority = SourceQueue::kUnlisted;
 }
 
 void add_to_queue(PolicyState& state, WorkerIndex index, Key key, const FetchRequest& request) {

@@ -116,10 +116,10 @@ bool Planner::continue_plan() {
   if (job == nullptr) return active_plan_.reset(), false;
   const uint64_t first_count = state_.core.get_metrics().get_work_count();
   std::optional<PlacementProblem> result = active_plan_->build_slice();
-  if (!result) return true;
-  active_plan_->build_slice = nullptr;
   // The planner's own work earns no credit.
   spent_work_count_ += kCreditPerWork * static_cast<double>(state_.core.get_metrics().get_work_count() - first_count);
+  if (!result) return true;
+  active_plan_->build_slice = nullptr;
   job->unclaimed_seconds = result->unclaimed_seconds;
   job->has_empty_problem &= result->tasks.empty();
   auto problem = std::make_shared<PlacementProblem>(std::move(*result));

@@ -108,8 +108,9 @@ class ProblemBuilder {
       return PlacementProblem();
     }
     worker_indexes_.resize(state_.workers.size(), kNoIndex);
-    for (size_t row_count = 0; next_task_index_ < ordered_tasks_.size(); ++next_task_index_) {
-      if (row_count > 2 * state_.core.get_options().work_budget) return std::nullopt;
+    size_t row_count = 0;
+    for (; next_task_index_ < ordered_tasks_.size(); ++next_task_index_) {
+      if (row_count > 2 * state_.core.get_options().work_budget) return count_new_entries(), std::nullopt;
       const TaskIndex task = job_.model.get_task(ordered_tasks_[next_task_index_].second);
       // Serial cache misses on the rows of the inputs would take a third of the time.
       for (const ObjectIndex input : core_job_.get_inputs(task)) {
@@ -119,7 +120,11 @@ class ProblemBuilder {
       add_task(task);
       row_count += 1 + core_job_.get_inputs(task).size();
     }
-    for (const TaskIndex task : keys_.tasks) add_outside_copies(task);
+    for (; next_producer_index_ < keys_.tasks.size(); ++next_producer_index_) {
+      if (row_count > 4 * state_.core.get_options().work_budget) return count_new_entries(), std::nullopt;
+      add_outside_copies(keys_.tasks[next_producer_index_]);
+      row_count += 1 + core_job_.graph->get_output_count(keys_.tasks[next_producer_index_]);
+    }
     add_other_work();
     add_unclaimed_work();
     problem_.cross_zone_factor = static_cast<float>(state_.zones.get_cross_zone_factor());
@@ -127,11 +132,16 @@ class ProblemBuilder {
     problem_.cpu_seconds_per_byte = static_cast<float>(state_.cluster.get_cpu_seconds_per_byte());
     problem_.store_seconds_per_byte = static_cast<float>(state_.cluster.get_store_seconds_per_byte());
     problem_.pair_share = static_cast<float>(state_.cluster.get_pair_rate() / link_rate_);
-    state_.commands.count_lookups(problem_.tasks.size() + problem_.objects.size());
+    count_new_entries();
     return std::move(problem_);
   }
 
  private:
+  void count_new_entries() {
+    const size_t entry_count = problem_.tasks.size() + problem_.objects.size();
+    state_.commands.count_lookups(entry_count - std::exchange(counted_entry_count_, entry_count));
+  }
+
   uint32_t find_worker(WorkerIndex worker) const { return worker == kNone ? kNoIndex : worker_indexes_[worker]; }
 
   // Adds the worker with its first tasks, and returns the rows that those take.
@@ -411,8 +421,10 @@ class ProblemBuilder {
   std::vector<uint32_t> worker_indexes_;  // By WorkerIndex.
   const double link_rate_;
   std::vector<std::pair<bool, Priority>> ordered_tasks_;
-  size_t next_task_index_ = 0;  // In `ordered_tasks_`.
-  size_t input_count_ = 0;      // Of `ordered_tasks_`.
+  size_t next_task_index_ = 0;      // In `ordered_tasks_`.
+  size_t next_producer_index_ = 0;  // In `keys_.tasks`, for add_outside_copies.
+  size_t counted_entry_count_ = 0;  // The tasks and objects that earlier slices have added.
+  size_t input_count_ = 0;          // Of `ordered_tasks_`.
   absl::flat_hash_map<TaskIndex, uint32_t> task_indexes_;
   absl::flat_hash_map<ObjectIndex, uint32_t> object_indexes_;
   absl::flat_hash_map<uint32_t, uint32_t> class_indexes_;  // By class.

@@ -130,6 +130,32 @@ TEST_F(WorkBudgetTest, ReleasesHoldsOfLargeComponentOverSeveralTurns) {
   EXPECT_EQ(count_replicas(), 0);
 }
 
+TEST_F(WorkBudgetTest, AddsLargeJobOverSeveralTurns) {
+  const uint32_t task_count = get_scan_row_count(SchedulerOptions());
+  submit_job(compile_plain_array(fmt::format("1-{}", task_count), {"true"})->graph);
+  int turn_count = 0;
+  for (; assigned_attempts_.size() < kWorkerCount && turn_count < 100; ++turn_count)
+    advance_time(Scheduler::kTickIntervalUs);
+  EXPECT_GT(turn_count, 1);
+  EXPECT_EQ(assigned_attempts_.size(), kWorkerCount);
+}
+
+TEST_F(WorkBudgetTest, LargeFleetDeclaresSilentWorkerLostWithinOneHeartbeatInterval) {
+  constexpr uint64_t kSilentWorkerId = 7;
+  for (uint64_t worker_id = kWorkerCount + 1; worker_id < 1000; ++worker_id) {
+    connect_worker(worker_id);
+    responsive_worker_ids_.insert(worker_id);
+  }
+  const TimeUs lease_us = SchedulerOptions().lease_us;
+  ASSERT_GT(get_worker_scan_interval(SchedulerOptions(), responsive_worker_ids_.size()), 0);
+  advance_time(2 * lease_us);
+  responsive_worker_ids_.erase(kSilentWorkerId);
+  advance_time(get_loss_timeout(lease_us));
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 0);
+  advance_time(lease_us / 10);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
+}
+
 TEST_F(WorkBudgetTest, EndOfJobExaminesNoReplicaUnlessWorkerHoldsTwoJobs) {
   store_outputs(8);
   submit_task();
