@@ -49,8 +49,8 @@ std::optional<TaskError> find_undeclared_outputs(const Sandbox& sandbox) {
   const size_t listed_count = std::min(matches.size(), kMaxListedCount);
   return TaskError{
       pb::OUTCOME_UNDECLARED_OUTPUT,
-      fmt::format("the command wrote {}{}, which would be lost: the name fits a pattern in \"outputs\", but the "
-                  "placeholder has no such value. Add the value to its axis, or keep such files out of out/",
+      fmt::format("the command wrote {}{}, which would be lost: the name fits the pattern of a declared output, but "
+                  "the placeholder has no such value. Add the value to its axis, or keep such files out of out/",
                   fmt::join(matches.begin(), std::next(matches.begin(), listed_count), ", "),
                   matches.size() > listed_count ? fmt::format(" and {} more", matches.size() - listed_count) : "")};
 }

@@ -143,7 +143,8 @@ def test_crashed_chunk_fails_the_gather_and_is_not_skipped(pipeline, results):
 
 def test_one_chunk_too_many_fails_the_task_by_name(pipeline):
     pipeline.set_widths(A=5)
-    assert "the command wrote out/4.fq, which would be lost" in pipeline.run(exit_code=1).stderr
+    error = pipeline.run(exit_code=1).stderr
+    assert "the command wrote out/4.fq, which would be lost: the name fits the pattern of a declared output" in error
 
 
 @pytest.mark.parametrize(
