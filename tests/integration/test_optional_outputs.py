@@ -1,6 +1,7 @@
 """`optional_outputs`: absent outputs skip the tasks that need them, and gathers leave them out."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -161,6 +162,25 @@ def test_failure_is_never_an_absence(cluster, results, command):
     reader = {"name": "reader", "command": "true", "inputs": ["gate/directory/pass"]}
     cluster.run("run", cluster.write_job([gate, reader]), "--results", results, exit_code=1)
     assert [task["state"] for task in cluster.get_tasks(1).values()] == ["failed", "failed"]
+
+
+def test_output_in_a_subdirectory_of_its_parent_is_not_absent(cluster, results):
+    failures = {"mv": "mv work out/a/b", "cp": "cp -r work out/a/b", "ln": 'ln -s "$PWD/work" out/a/b'}
+    successes = {"replace": "rm -r out/a/b; mv work out/a/b", "scratch": "cp work/x out/a/b; mv work out/a/b"}
+    successes["declared"] = "mv work/x out/a/b/c"
+    keys = {"optional_outputs": ["a/b/x", "a/b/c/x"], "results": ["*"]}
+    tasks = [
+        {"name": name, "command": f"mkdir work; echo {name} > work/x; {command}", **keys}
+        for name, command in (failures | successes).items()
+    ]
+    error = cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1).stderr
+    for name in failures:
+        assert re.search(f"task {name} failed: attempt 1 .*wrote out/a/b/work/x, which would be lost", error)
+    assert read_tree(results) == {
+        "replace/a/b/x": "replace\n",
+        "scratch/a/b/x": "scratch\n",
+        "declared/a/b/c/x": "declared\n",
+    }
 
 
 def test_python_job_with_empty_put_and_absent_outputs(cluster, results):
