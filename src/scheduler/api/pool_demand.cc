@@ -1,5 +1,9 @@
 #include "scheduler/api/pool_demand.h"
 
+#include <fmt/format.h>
+
+#include "base/units.h"
+
 namespace handoff {
 namespace {
 
@@ -209,6 +213,26 @@ std::optional<std::string_view> find_allocation_id(const WorkerEntry& worker, st
   const std::string_view allocation = worker.allocation;
   if (!allocation.starts_with(pool_name) || !allocation.substr(pool_name.size()).starts_with('/')) return std::nullopt;
   return allocation.substr(pool_name.size() + 1);
+}
+
+std::string describe_unserved_tasks(const Job& job, const ReadyIndex::Groups& groups, const pb::WorkerShape& shape) {
+  if (job.awaits_protection && shape.is_ephemeral() && job.counts.open_protected_task_count > 0)
+    return "tasks with rerun=never: its workers have --ephemeral, so the job needs the key `store`";
+  const WorkerEntry worker = make_worker(shape);
+  for (const auto& [key, group] : groups) {
+    if (worker.can_fit(group.demand)) continue;
+    std::string needed_resources;
+    std::string offered_resources;
+    for (const auto& [name, count] : group.demand.resources) {
+      needed_resources += fmt::format(" and {}={}", name, count);
+      offered_resources +=
+          fmt::format(" and {}={}", name, worker.resources.contains(name) ? worker.resources.at(name) : 0);
+    }
+    return fmt::format("tasks that need cpus={} and memory={}{}: its workers have cpus={} and memory={}{}",
+                       group.demand.cpus, format_size(group.demand.memory_bytes), needed_resources, worker.cpus,
+                       format_size(worker.memory_bytes), offered_resources);
+  }
+  return "";
 }
 
 pb::PoolDemand measure_pool_demand(const CoreView& core, ReadyIndex& ready_index, const pb::PoolRequest& request,

@@ -41,6 +41,11 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
       preferred_shapes.push_back(other.shape());
   }
   *reply->mutable_pool_demand() = measure_pool_demand(view_, ready_index_, request, preferred_shapes);
+  for (const Job& job : view_.get_jobs()) {
+    if (!job.is_live() || !request.has_shape()) continue;
+    if (std::string text = describe_unserved_tasks(job, ready_index_.get_groups(job), request.shape()); !text.empty())
+      entry->second.unserved_tasks[job.get_id()] = std::move(text);
+  }
 }
 
 void PoolRegistry::handle_disconnect(ConnectionId connection) {
@@ -54,6 +59,8 @@ void PoolRegistry::add_notes(pb::ClientReply* reply) const {
       if (!is_responsive(pool)) continue;
       if (const uint32_t count = pool.request.requested_count(); count > 0)
         status.add_notes(fmt::format("pool {} has requested {} worker{}", name, count, count == 1 ? "" : "s"));
+      if (const auto entry = pool.unserved_tasks.find(status.id()); entry != pool.unserved_tasks.end())
+        status.add_notes(fmt::format("pool {} starts no worker for {}", name, entry->second));
       if (!pool.request.problem().empty())
         status.add_notes(fmt::format("pool {} cannot start workers: {}", name, pool.request.problem()));
     }

@@ -15,7 +15,7 @@ class PoolRegistry {
 
   void handle_request(ConnectionId connection, const pb::PoolRequest& request, pb::ClientReply* reply);
   void handle_disconnect(ConnectionId connection);
-  // Tells the running jobs of `reply` which workers have been requested, and why starts fail.
+  // Tells the running jobs of `reply` which workers have been requested, and why none starts.
   void add_notes(pb::ClientReply* reply) const;
 
  private:
@@ -23,6 +23,7 @@ class PoolRegistry {
     pb::PoolRequest request;  // The last one.
     ConnectionId connection = 0;
     TimeUs heard_at = 0;
+    absl::btree_map<JobId, std::string> unserved_tasks;  // From describe_unserved_tasks, at that time.
   };
 
   bool is_responsive(const Pool& pool) const;

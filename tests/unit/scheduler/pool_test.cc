@@ -133,6 +133,17 @@ TEST_F(PoolTest, NeedsTwoWorkersToProtectOutputsUnlessTheyAreEphemeral) {
   EXPECT_EQ(send_request(request_).min_worker_count(), 2);
   request_.mutable_shape()->set_is_ephemeral(true);
   EXPECT_EQ(send_request(request_).min_worker_count(), 0);
+  EXPECT_THAT(query_status(1).job_status().notes(), Contains(HasSubstr("the job needs the key `store`")));
+}
+
+TEST_F(PoolTest, StatusSaysWhichTasksDoNotFit) {
+  submit_tasks(make_tasks("a", 2) + make_tasks("b", 2, R"(,"resources":{"gpu":1})"));
+  submit_tasks(make_tasks("a", 2));
+  send_request(request_);
+  EXPECT_THAT(query_status(1).job_status().notes(),
+              Contains("pool p starts no worker for tasks that need cpus=1 and memory=0 B and gpu=1: its workers have "
+                       "cpus=4 and memory=8.0 GiB and gpu=0"));
+  EXPECT_THAT(query_status(2).job_status().notes(), testing::ElementsAre("no worker is active"));
 }
 
 TEST_F(PoolTest, LeavesTasksWithoutAGpuToAPoolWithoutGpus) {
