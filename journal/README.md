@@ -106,6 +106,7 @@ describes the present.
 | [dashboard-eta](dashboard-eta.md) | Estimating when a job ends |
 | [dashboard-failover](dashboard-failover.md) | One token for a group, following its leader, and a log that never blocks |
 | [slurm-allocations](slurm-allocations.md) | Following the end of an allocation, and asking Slurm what was allocated |
+| [pools](pools.md) | Starting, replacing and releasing workers as the jobs need them |
 | [private-files](private-files.md) | File modes, and cleanup under Slurm |
 | [external-inputs](external-inputs.md) | Declaring what tasks read outside the sandbox, in place of searching for paths |
 | [wdl-front-end](wdl-front-end.md) | Compiling WDL to one job, and which examples of the specification pass |
