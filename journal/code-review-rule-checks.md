@@ -19,8 +19,8 @@ The first edit made 5 of 3,000 seeds fail. That was first put down to losses, an
 because minimal disks are sized for a run without one.
 
 **The bug.** One worker without the mount of a `file://` store, or two, made the scheduler give up the only copy of a `never` output within
-0.2 s. It now [retries for the absence timeout](stored-copies.md). `test_unmounted_store.py` fails without that. A mount that is missing for longer
-still costs the output.
+0.2 s. It now [retries for the absence timeout](stored-copies.md). `test_unmounted_store.py` fails without that. Since `13817b59`, only a worker that
+sees the marker of the store can report a copy as missing, so a mount may be missing for any length of time.
 
 ## Still weaker
 
@@ -70,3 +70,61 @@ Nothing checks how soon a lost copy of a protected object is repaired in a rando
 
 A script listed each line that one commit added and a later one removed, or that one removed and a later one restored. The only accident found
 was the call of `fail_pending_descendants`, which `8a13b32a` dropped and `f4202ad0` restored.
+
+## Second review: skips, I/O threads and the model of risk
+
+Another model, which wrote none of the changes, read the changed and deleted checks from `ea5fe156` to `0ea502b4`, and those of `9a34a4ee`, `cbfb9b18`,
+`071c26e0`, `da585693`, `13817b59` and `49951e48`. It built nothing and restored no check. Its seeds ran on `6449b50a`.
+
+### Weaker
+
+| Commit | Check | What can pass | Judgement |
+|---|---|---|---|
+| `26d70d3a`, `4aa9a4b8` | `observe_space_wait` | On minimal disks, a job with any rerun waits without end, if its remaining peak exceeds the disk. The checker does not ask whether the rerun or the scheduler's order made that peak | It matches the [promise after a loss](../docs/scheduler-core.md#the-promises-in-rare-cases). It was added for seed 481 of `--minimal-disks`, which now finishes. No job waits in seeds 0 to 1,099, so try to remove it |
+| `26d70d3a` | `DiskDemand` | The remaining peak includes the stored results of a `never` task that awaits its second copy, so more waits and failures for space are excused | Those bytes cannot be freed. The whole peak, which sizes minimal disks, is the same |
+| `2f35fd07`, `26d70d3a` | The liveness bound | In a scenario with a takeover, every job may take one more absence timeout once a crashed holder of a `never` output has a new directory | The rule makes a takeover wait. The bound should grow only for the job that takes over |
+| `9a34a4ee` | The liveness bound with a store | Each lost or corrupt stored object adds an absence timeout, even if it can be recomputed. A needless wait for such a copy passes | The rule covers only the last copy of an irreplaceable object |
+| `9a34a4ee` | The removal of a stored copy | The scheduler gives up the intact copy of a stale task | A rerun replaces those bytes |
+| `cbfb9b18` | `observe_space_wait` | On minimal disks, a job may wait in any scenario with two jobs, even after the other has ended | `describe_fit` still counts only live jobs |
+| `cbfb9b18` | Six tests of `admission_test.cc` got a store | None of them runs a job without a store through a loss on minimal disks any more. Random seeds still do | Without a store, those jobs no longer fit. The tests now demand `finished` |
+| `58afc742` | `test_rerun_of_another_width_rolls_all_chunks_back` | With a results URL, an unchanged resume may repeat any task. The results must stay the same | The exemption hides a bug, which `changed_width_repeats_exported_tasks` shows. Remove it with the fix |
+| `8c0010e5` | `SchedulerHost` drops the heartbeats before a Welcome | No seed renews a lease before its Welcome, so the random checks of promise 5 never see that | Fixed tests cover the worker, the core and one restart on real processes. None has a new leader of a group whose restore outlasts the lease |
+| `de8c75bf` | `simulated_rollback_fails_job_that_fits` and `simulated_takeover_repeats_download` were deleted | Two open bugs have no test | Their seeds showed nothing. The README lists both, and each needs a fixed scenario |
+| `de8c75bf` | `simulated_drain_keeps_needless_replicas` and `simulated_jobs_that_fit_deadlock` were deleted | Neither has a regression test | The first fix was concluded from the code. The second job no longer counts as fitting, which is no fix |
+| `4366763f` | `survivor_lacks_acknowledged_job` first gives the survivor a record | If the survivor has none, three empty journals start without a confirmation and lose the job. No script shows that | The script still shows its own bug, and the README states both cases |
+| `cfbf600e` | `TaskThatOutlastsItsEstimateReachesAWorkerOnWhichItCanEnd` has a new workload | A regression on the old one, with 600 tasks and a window of a sixth of a worker's time | It allows 2 repeats of 100 tasks, where it allowed 30 of 600. Both workloads should run |
+| `ba9564cf` | Three tests of temporary files set `copy_inputs` | They test deletion only without the constant path, which is the default | The same sandbox is deleted in both cases |
+| `aefddba0` | The test of flushing the oldest connection first | The order of flushes | I/O threads flush every connection, without a deadline |
+
+### Not weaker
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `58afc742` | An absent object needs no holder, sync or protection | Follows a rule. The checker compares each commit with what the task wrote, so a present output cannot pass as absent. `skip_checks.cc` adds checks |
+| `58afc742` | The example's reference is a shell script, and it has 17 results | Equal. The reference no longer shares the job's commands |
+| `5693d6c9` | A second discard for space | Follows a rule. It must have more bytes, which only a formerly absent output causes |
+| `d979397c` | A removed stored copy no longer counts as protection | Equal. The removal itself is still checked |
+| `2f35fd07` | `check_repeat_of_never_task`, one attempt behind a closed port, and an ephemeral holder in `UnrelatedAbsenceTest` | Stricter. Two new tests cover the holder that crashes |
+| `4aa9a4b8` | A store outage in `JobWithAStoreDoesNotRestoreTheEvictedOutputOfAStaleTask` | Equal. It keeps the loss that an early spill would prevent |
+| `1cef51cc`, `0ad155cf` | The model of risk | It changed no earlier test of loss limits, second copies or drains |
+| `aefddba0`, `69c0c983` | The tests of the event loop and of leases | Equal. `DeclaresNoWorkerLostWhileInputIsUnread` saturates an I/O thread, with the same bounds. The release of frames has a new test |
+| `eb30de2f` | TSan omits five programs and the seeds | Equal, because a guard aborts them if they start a thread. ASan runs every timing of two sweeps again, and the group keeps its 40 seeds |
+| `b3738748` | Missing servers fail the tests, and six checks of clang-tidy are off | Stricter. The six came under `bugprone-*` with the move from version 19 to 22 |
+| `9a34a4ee`, `13817b59`, `49951e48`, `071c26e0` | `may_be_unrecoverable`, the unmounted store, and a planted bug's line | Equal or stricter |
+| `da585693` | The histories of buckets | New, with planted violations. The defaults of `chaos.py` are the same |
+| `71020cf2`, `2b9a1835`, `74b58094`, `4e22aa9f`, `a954a513` | The scripts of fixed bugs were deleted | Each fix has a new test. That of idle connections is only a unit test of the listener |
+| `73e005c2`, `7e733fcc`, `5e3746b5`, `34f0d2bb`, `3a1696d3`, `6449b50a` | Names, limits, a count and moved fixtures | Equal |
+
+### Seeds
+
+| Options and seed | Result |
+|---|---|
+| `--optional-outputs --minimal-disks`, 6462, 6582 and 6654 | They pass. Of seeds 6200 to 6999, only 6473 waits: `simulated_never_output_blocks_job_that_fits`. A `never` task runs before the task at the peak. The trace does not show whether the serial order or a start ahead of it is the cause |
+| `--store --minimal-disks`, 7400237 | It passes, as do 7400000 to 7400899. `confirm_loss` still gives up a copy after two corrupt downloads, so the README lists the needless rerun |
+| `--store`, 471160 | It fails, and the check is wrong. One of three workers has joined, a task has overrun its disk, and the spill follows 2 s later. Promise 6 covers only a stable cluster with enough space. `check_store_order` should not count a fleet as stable before all workers have joined |
+
+### Code
+
+The model also read the renewal of leases before a Welcome (`aefddba0`, `8c0010e5`, `69c0c983`) and the skips in the core (`58afc742`), for a lost output,
+two concurrent attempts and a hang. It found none. An early acknowledgement extends only a running lease of the journaled epoch, waits for its ticket,
+and postpones every loss by the longest lease granted. A skip waits for all inputs, so a lost input is recomputed even for a task that is then skipped.

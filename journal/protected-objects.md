@@ -55,7 +55,7 @@ ancestors at once.
 |---|---|
 | 2 of 6,000 new seeds hung: a `never` task waited to protect an output that only a takeover would read, and that was already lost | It does not wait for such an output |
 | On real processes, 4 of 12 `never` tasks with exact hints were started with less and killed, although their job then waited anyway | A job that stores such outputs gives these tasks their whole hints. With a store, it spills before it undercuts an estimate |
-| Seed 2065 of `--imports --minimal-disks` waits although its depth-first peak fits | Open. A guess, not tested: the choice of the serial order ignores what is kept for reruns |
+| Seed 2065 of `--imports --minimal-disks` waits although its depth-first peak fits | The [choice of the serial order](#the-serial-order) counts what is kept for reruns |
 | 10,000 emulated workers took about 150 s to join on a busy machine, because each Hello scanned all workers for the space of second copies | That scan runs only for a job that needs it. The next run took 90 s, under another load |
 
 ## The index of durable holders
