@@ -31,9 +31,9 @@ run from its start to its exit, also after the job, and the makespan includes st
 | Seed | Fixed: makespan | Idle | Pool: makespan | Idle |
 |---|---|---|---|---|
 | 1 | 167.4 s | 10.8% | 168.7 s | 5.1% |
-| 2 | 164.2 s | 9.5% | not run | |
+| 2 | 164.2 s | 9.5% | 167.4 s | 4.3% |
 
-No task was rerun. The pool moved 0.66 bytes for each byte written, and the fixed fleet 0.53. The night passes 120 times faster than real time, but the pool's
+No task was rerun. The pool moved 0.66 and 0.68 bytes for each byte written, and the fixed fleet 0.53 and 0.52. The night passes 120 times faster than real time, but the pool's
 shortest surplus timeout of 2 s does not, so it stands for 4 minutes.
 
 **A campaign on Slurm 22.05** (`tests/slurm/test_campaign.py`): two chains of 100 steps of 3 s, without a store, on two allocations of one minute at a time. It used 21
