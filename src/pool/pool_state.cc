@@ -19,6 +19,8 @@ constexpr TimeUs kMaxSurplusTimeoutUs = 10 * kMinute;
 constexpr TimeUs kMaxQueuedSurplusTimeoutUs = 30 * kSecond;
 // A worker that disappears sooner after it has joined counts as a failed start.
 constexpr TimeUs kProbationUs = 10 * kSecond;
+// A worker that is blocked for this long gets a successor.
+constexpr TimeUs kMaxBlockedUs = 10 * kSecond;
 constexpr TimeUs kMaxBackoffUs = 5 * kMinute;
 // So many requests may wait at a time, or four for each worker that has joined.
 constexpr uint32_t kMinRequestWindow = 16;
@@ -113,6 +115,10 @@ void PoolState::update_workers(const pb::PoolDemand& demand, PoolActions& action
     // A worker drains by itself at its time limit, and on a notice of preemption.
     entry.is_ending |= worker->is_draining() && !entry.is_draining && worker->has_lifetime_us();
     entry.is_draining |= worker->is_draining();
+    // A drain may wait for a peer, and the last worker is not declared lost until another joins.
+    const bool is_blocked = !is_connected || (worker->is_draining() && worker->load() == 0);
+    entry.blocked_since = is_blocked ? std::optional(entry.blocked_since.value_or(now_)) : std::nullopt;
+    entry.is_ending |= is_blocked && now_ - *entry.blocked_since >= kMaxBlockedUs;
     const bool is_proven =
         is_connected && (entry.is_draining || entry.is_ending || now_ - *entry.joined_at >= kProbationUs);
     if (is_proven && !std::exchange(entry.is_proven, true) && !is_failing_) failure_count_ = 0;

@@ -65,6 +65,7 @@ class PoolState {
     TimeUs started_at = 0;  // Only if `is_adopted`.
     std::optional<TimeUs> joined_at;
     std::optional<TimeUs> cancelled_at;
+    std::optional<TimeUs> blocked_since;   // Its worker is silent, or drains without an attempt.
     std::optional<pb::PoolWorker> worker;  // While the scheduler counts it as live.
     TimeUs absent_us = 0;                  // For which it has been running without a worker.
     bool is_proven = false;                // Its end is no failed start.

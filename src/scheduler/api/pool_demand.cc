@@ -104,7 +104,8 @@ class DemandMeter {
 
     pb::PoolWorker& entry = *reply_.add_workers();
     entry.set_allocation(std::string(id));
-    entry.set_is_connected(worker.connection != 0);
+    entry.set_is_connected(worker.connection != 0 &&
+                           core_.get_time() - worker.last_heard_at <= core_.get_options().lease_us);
     entry.set_is_draining(worker.record.is_draining());
     entry.set_load(std::min(share, max_share));
     if (worker.lifetime_end) entry.set_lifetime_us(*worker.lifetime_end - core_.get_time());

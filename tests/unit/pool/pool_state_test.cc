@@ -24,6 +24,7 @@ class PoolStateTest : public testing::Test {
     TimeUs ends_at = 0;
     bool has_worker = true;
     bool is_draining = false;
+    bool is_silent = false;
   };
 
   void start_pool(uint32_t max_workers, bool knows_shape = true) {
@@ -60,7 +61,7 @@ class PoolStateTest : public testing::Test {
       pb::PoolWorker& worker = *demand.add_workers();
       worker.set_allocation(id);
       worker.mutable_shape()->set_cpus(4);
-      worker.set_is_connected(true);
+      worker.set_is_connected(!job.is_silent);
       worker.set_is_draining(job.is_draining);
       worker.set_load(worker_loads_.contains(id) ? worker_loads_.at(id) : 0);
       worker.set_used_bytes(used_percent_);
@@ -194,6 +195,18 @@ TEST_F(PoolStateTest, DrainsBusyWorkersAboveALoweredMaximum) {
   run_for(kMinute);
   EXPECT_EQ(jobs_.size(), 2);
   EXPECT_EQ(start_count_, 3);
+}
+
+TEST_F(PoolStateTest, OnlyWorkerGetsASuccessorIfItIsSilentOrItsDrainWaitsForAPeer) {
+  for (bool Job::*const flag : {&Job::is_draining, &Job::is_silent}) {
+    jobs_.clear();
+    start_pool(1);
+    load_ = 1;
+    run_for(kMinute);
+    jobs_.begin()->second.*flag = true;
+    run_for(kMinute);
+    EXPECT_EQ(jobs_.size(), 2);
+  }
 }
 
 TEST_F(PoolStateTest, KeepsTheWorkersThatTheFilesNeed) {
