@@ -40,6 +40,22 @@ against 349,000.
 - A claim costs as much as hundreds of assignments, and both shared one list of workers. Workers with runnable tasks now get a second
   budget. When 2,000 workers joined 2,000, at most 33 of the old ones were idle in any sample, against 9 to 34 before the join.
 
+## On the real scheduler
+
+`measure_scheduler.py no-event mass-restart --scale 0.2`, once each on a busy machine. The rate before the event is 160 tasks per second.
+
+| | Sent in the next 75 s | Slowest 5 s | `recovery_s` |
+|---|--:|--:|--:|
+| Restart, before these changes and the waves | 878 GB | 156 | 0 |
+| Restart | 556 GB | 127 | 33 |
+| No event | 550 GB | 140 | 15 |
+
+The rate now dips while the first groups merge, also without an event. The driver shows a smaller dip, to 149, before groups that are split
+again recover their homes, and to 147 with that. Its cause is unknown: the model of risk and the price of bytes arrived in the same interval.
+
+In the simulator, the `standard` and `losses` suites take 0.99 to 1.00 of their earlier time. The 126 cases of `disks` take 1.008 in the
+geometric mean, and single ones 0.46 to 1.32.
+
 ## What is left
 
 A cohort of which less than a fifth has run is claimed anew, so its first outputs move. A worker that loses its connection gives up its
