@@ -176,7 +176,7 @@ TEST_F(BindingTest, MatchesUnnamedAxisAlthoughBoundValueIsUnique) {
 
 TEST_F(BindingTest, RefusesTooManyInputsFromEstimate) {
   std::string sheet = "sample,lane\n";
-  for (int index = 0; index < 15'000; ++index) sheet += fmt::format("S{},L1\n", index);
+  for (int index = 0; index < 16'000; ++index) sheet += fmt::format("S{},L1\n", index);
   write_text("sheet.csv", sheet);
   EXPECT_THAT(get_error("job.toml", make_job("for = 'sample'\ninputs = 'map[lane=L1,sample=*]/o'")),
               HasSubstr("or more inputs exceed the limit"));
