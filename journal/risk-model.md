@@ -35,7 +35,7 @@ Seeds 21, 22 and 23, which were not used for tuning, with waves and the price of
 Its two worse seeds have their first burst after 3,100 and 3,800 s, so the rates were still the priors, and then several bursts in the last hour. With a prior of 2% per hour they
 repeated 3.4 and 5.8% of the work, and took 1.189 and 1.212.
 
-On real processes, `turnover --store` took 1.142 without a rerun. `spot` with seed 21 took 1.166, with 201 reruns, on 32 cores with a load average near 100. An earlier run of that seed was unfinished at
+On real processes, `turnover --store` took 1.142 without a rerun, and `zone` 1.143 with 291. `spot` with seed 21 took 1.166, with 201 reruns, on 32 cores with a load average near 100. An earlier run of that seed was unfinished at
 twice the bound, while the load average reached 443. Its cause was not traced.
 With 1,200 of 4,000 emulated workers draining, the last drain ended after 46 s, without a rerun; in 0.5.0 none ended within 60 s.
 
