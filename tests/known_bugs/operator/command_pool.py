@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -25,7 +26,7 @@ def read_worker_pids(cluster: Cluster, pool_name: str) -> list[int]:
 @contextlib.contextmanager
 def run_pool(
     cluster: Cluster, pool_name: str, *worker_options: str, max_workers: int = 1, start_delay_seconds: int = 0
-) -> Iterator[None]:
+) -> Iterator[subprocess.Popen[bytes]]:
     """Starts a pool, and kills it and its allocations at the end."""
     cluster.write_file(f"{pool_name}.pids", "")
     command = ["sh", "-c", WORKER_COMMAND, pool_name, start_delay_seconds, cluster.binary, *worker_options]
@@ -33,7 +34,7 @@ def run_pool(
         pool_name, "pool", "command", "--max-workers", max_workers, "--directory", "pools", "--", *command
     )
     try:
-        yield
+        yield pool
     finally:
         stop_process(pool, signal.SIGKILL)
         for pid in read_worker_pids(cluster, pool_name):
