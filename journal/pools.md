@@ -46,6 +46,14 @@ allocations and 200 attempts, so no work was repeated, and the test took 314 s.
 | 10 | 23 ms | 5 ms | 25 ms |
 | 1,000,000 | 20 ms | 41 ms | 34 ms |
 
+## Tasks that outlast an allocation
+
+Such a task restarted on every successor without an end. Now it is no load of the pool once a time limit has ended it after 90% of the longest lifetime that a worker of the pool has had.
+That alone misses most cases, because a successor joins early and has used up to half of its time when the task restarts. So three ends after 40% count too.
+The thresholds follow from the lead time, and were not tuned. The task does not fail, because a pool with a longer limit can finish it.
+
+The worker that holds the files of a job without a store is still replaced, because its end would lose them.
+
 ## Wrong guesses
 
 - The successor was meant to join before its predecessor drains. In an allocation of one minute, the script's own drain starts 30 s after the start, which is about when the successor

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -98,6 +99,26 @@ def test_workers_follow_the_demand(cluster, pool, tmp_path):
     cluster.run("wait", third_id)
     wait_until(lambda: not pool.list_live_runs(), "every worker has left")
     assert cluster.get_status(second_id)["attempt_count"] == 2
+
+
+@pytest.mark.parametrize("has_stored_input", [False, True])
+def test_starts_no_workers_for_a_task_that_outlasts_them(cluster, pool, tmp_path, has_stored_input):
+    pool.start(2, command=f"{WORKER_COMMAND} --time-limit 4s --drain-timeout 1s")
+    gate = tmp_path / "gate"
+    tasks = [{"name": "long", "command": make_wait_command(gate)}]
+    if has_stored_input:
+        tasks[0]["inputs"] = ["first/x"]
+        first_task = {"name": "first", "command": "echo 1 > out/x", "outputs": ["x"]}
+        tasks = [{"store": f"file://{tmp_path}/store"}, first_task, *tasks]
+    job_id = cluster.submit(tasks)
+    wait_for_note(cluster, job_id, "starts no worker for task long: a time limit has ended it after")
+    wait_until(lambda: not pool.list_live_runs(), "every worker has left")
+    run_count = pool.count_runs()
+    time.sleep(1)  # The pool asks for the demand five times a second.
+    assert pool.count_runs() == run_count
+    gate.touch()
+    pool.start(1)
+    cluster.run("wait", job_id)
 
 
 def test_first_worker_receives_the_files_and_last_one_keeps_the_results(cluster, pool, tmp_path, results):

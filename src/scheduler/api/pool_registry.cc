@@ -23,15 +23,24 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
     return reply->set_error(
         fmt::format("another `handoff pool` with the same arguments has taken over pool {}", request.name()));
   }
-  entry->second = {request, connection, view_.get_time()};
+  Pool& own_pool = entry->second;
+  // The command of a restarted pool may give its workers another time limit.
+  if (own_pool.request.instance() != request.instance()) own_pool.overlong_tasks = {};
+  own_pool.request = request;
+  own_pool.connection = connection;
+  own_pool.heard_at = view_.get_time();
+  own_pool.unserved_tasks.clear();
   if (view_.get_awaited_worker_count() > 0) return reply->mutable_pool_demand()->set_is_recovering(true);
 
   const absl::flat_hash_set<std::string> drained_ids(request.drained_allocations().begin(),
                                                      request.drained_allocations().end());
+  std::vector<const WorkerEntry*> workers;
   for (const WorkerIndex index : view_.get_live_workers()) {
     const std::optional<std::string_view> id = find_allocation_id(view_.get_worker(index), request.name());
+    if (id) workers.push_back(&view_.get_worker(index));
     if (id && drained_ids.contains(std::string(*id))) core_.drain_worker(index, std::nullopt);
   }
+  own_pool.overlong_tasks.update_tasks(view_, workers);
   // So a pool with GPUs starts no worker for the tasks that a pool without them can run.
   std::vector<pb::WorkerShape> preferred_shapes;
   for (const auto& [name, pool] : pools_) {
@@ -40,11 +49,14 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
         other.shape().resources_size() < request.shape().resources_size())
       preferred_shapes.push_back(other.shape());
   }
-  *reply->mutable_pool_demand() = measure_pool_demand(view_, ready_index_, request, preferred_shapes);
+  *reply->mutable_pool_demand() =
+      measure_pool_demand(view_, ready_index_, request, preferred_shapes, own_pool.overlong_tasks.get_tasks());
   for (const Job& job : view_.get_jobs()) {
     if (!job.is_live() || !request.has_shape()) continue;
     if (std::string text = describe_unserved_tasks(job, ready_index_.get_groups(job), request.shape()); !text.empty())
-      entry->second.unserved_tasks[job.get_id()] = std::move(text);
+      own_pool.unserved_tasks.emplace(job.get_id(), std::move(text));
+    if (std::string text = own_pool.overlong_tasks.describe_tasks(view_, job); !text.empty())
+      own_pool.unserved_tasks.emplace(job.get_id(), std::move(text));
   }
 }
 
@@ -59,7 +71,7 @@ void PoolRegistry::add_notes(pb::ClientReply* reply) const {
       if (!is_responsive(pool)) continue;
       if (const uint32_t count = pool.request.requested_count(); count > 0)
         status.add_notes(fmt::format("pool {} has requested {} worker{}", name, count, count == 1 ? "" : "s"));
-      if (const auto entry = pool.unserved_tasks.find(status.id()); entry != pool.unserved_tasks.end())
+      for (auto [entry, end] = pool.unserved_tasks.equal_range(status.id()); entry != end; ++entry)
         status.add_notes(fmt::format("pool {} starts no worker for {}", name, entry->second));
       if (!pool.request.problem().empty())
         status.add_notes(fmt::format("pool {} cannot start workers: {}", name, pool.request.problem()));

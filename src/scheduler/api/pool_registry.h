@@ -1,12 +1,13 @@
 // The pools that are connected to this scheduler.
 #pragma once
 
+#include "scheduler/api/overlong_tasks.h"
 #include "scheduler/api/ready_index.h"
 #include "scheduler/core/core.h"
 
 namespace handoff {
 
-// Nothing of it is journaled: each request repeats all that the scheduler has to know about its pool.
+// Nothing of it is journaled: each request repeats what the scheduler has to know, and overlong tasks are found again.
 class PoolRegistry {
  public:
   // `core` must outlive the registry, and must handle no event after its destruction.
@@ -23,7 +24,8 @@ class PoolRegistry {
     pb::PoolRequest request;  // The last one.
     ConnectionId connection = 0;
     TimeUs heard_at = 0;
-    absl::btree_map<JobId, std::string> unserved_tasks;  // From describe_unserved_tasks, at that time.
+    OverlongTasks overlong_tasks;
+    absl::btree_multimap<JobId, std::string> unserved_tasks;  // The tasks for which it starts no worker, and why.
   };
 
   bool is_responsive(const Pool& pool) const;
