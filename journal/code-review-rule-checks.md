@@ -73,7 +73,7 @@ was the call of `fail_pending_descendants`, which `8a13b32a` dropped and `f4202a
 
 ## Second review: skips, I/O threads and the model of risk
 
-Another model, which wrote none of the changes, read the changed and deleted checks from `ea5fe156` to `0ea502b4`, and those of `9a34a4ee`, `cbfb9b18`,
+Another model, which wrote none of the changes, read the changed and deleted checks from `ea5fe156` to `5e991111`, and those of `9a34a4ee`, `cbfb9b18`,
 `071c26e0`, `da585693`, `13817b59` and `49951e48`. It built nothing and restored no check. Its seeds ran on `6449b50a`.
 
 ### Weaker
@@ -112,8 +112,8 @@ Another model, which wrote none of the changes, read the changed and deleted che
 | `b3738748` | Missing servers fail the tests, and six checks of clang-tidy are off | Stricter. The six came under `bugprone-*` with the move from version 19 to 22 |
 | `9a34a4ee`, `13817b59`, `49951e48`, `071c26e0` | `may_be_unrecoverable`, the unmounted store, and a planted bug's line | Equal or stricter |
 | `da585693` | The histories of buckets | New, with planted violations. The defaults of `chaos.py` are the same |
-| `71020cf2`, `2b9a1835`, `74b58094`, `4e22aa9f`, `a954a513` | The scripts of fixed bugs were deleted | Each fix has a new test. That of idle connections is only a unit test of the listener |
-| `73e005c2`, `7e733fcc`, `5e3746b5`, `34f0d2bb`, `3a1696d3`, `6449b50a` | Names, limits, a count and moved fixtures | Equal |
+| `71020cf2`, `2b9a1835`, `74b58094`, `4e22aa9f`, `a954a513`, `5e991111` | The scripts of fixed bugs were deleted | Each fix has a new test. That of idle connections is only a unit test of the listener |
+| `73e005c2`, `7e733fcc`, `5e3746b5`, `34f0d2bb`, `3a1696d3`, `6449b50a`, `8c0c5eeb` | Names, limits, a count and moved fixtures | Equal |
 
 ### Seeds
 
