@@ -12,8 +12,9 @@ struct Allocation {
 
   std::string id;
   State state = State::kRunning;
-  TimeUs queued_us = 0;  // For how long it has waited for its start.
-  TimeUs run_us = 0;     // Since its start.
+  TimeUs queued_us = 0;             // For how long it has waited for its start.
+  TimeUs run_us = 0;                // Since its start.
+  std::string pending_reason = {};  // Why Slurm does not start it. Empty if it only waits for its turn.
 };
 
 }  // namespace handoff

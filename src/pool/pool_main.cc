@@ -78,10 +78,37 @@ class PoolLoop {
     return absl::IsUnavailable(status) ? absl::OkStatus() : status;
   }
 
+  std::string describe_problem() const {
+    if (!list_problem_.empty() && !state_.is_failing()) return list_problem_;
+    const std::string failure = state_.is_failing() ? start_problem_ : "";
+    for (const auto& [reason, id] : pending_ids_) {
+      // A pool that has filled its quota is working, and a problem would pass its tasks to pools with GPUs.
+      const bool is_quota =
+          (reason.starts_with("QOS") || reason.starts_with("Assoc")) && reason.find("PerJob") == reason.npos;
+      if (!is_quota || state_.count_active_workers() == 0)
+        return failure + (failure.empty() ? "" : "; ") + describe_pending_allocation(id, reason);
+    }
+    return failure;
+  }
+
+  static std::string describe_pending_allocation(const std::string& id, const std::string& reason) {
+    return fmt::format("allocation {} is pending with Reason={}", id, reason);
+  }
+
+  void update_pending_reasons(std::span<const Allocation> allocations) {
+    std::map<std::string, std::string> pending_ids;
+    for (const Allocation& allocation : allocations) {
+      const std::string& reason = allocation.pending_reason;
+      if (!reason.empty() && pending_ids.try_emplace(reason, allocation.id).second && !pending_ids_.contains(reason))
+        log_warning("{}", describe_pending_allocation(allocation.id, reason));
+    }
+    pending_ids_ = std::move(pending_ids);
+  }
+
   absl::StatusOr<pb::PoolDemand> fetch_demand(const std::stop_token& stop) {
     pb::PoolRequest& request = *request_.mutable_pool();
     state_.fill_request(&request);
-    request.set_problem(replace_invalid_utf8(state_.is_failing() ? start_problem_ : list_problem_));
+    request.set_problem(replace_invalid_utf8(describe_problem()));
     if (!request.drained_allocations().empty())
       log_info("draining the workers of {}", absl::StrJoin(request.drained_allocations(), ", "));
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request_, stop));
@@ -97,6 +124,7 @@ class PoolLoop {
     if (!allocations.ok()) return;
     if (!std::exchange(has_listed_, true) && !allocations->empty())
       log_info("continuing with {} allocations of an earlier process", allocations->size());
+    update_pending_reasons(*allocations);
     state_.handle_allocations(listed_at_, *allocations);
   }
 
@@ -181,6 +209,7 @@ class PoolLoop {
   pb::ClientRequest request_;
   std::string start_problem_;
   std::string list_problem_;
+  std::map<std::string, std::string> pending_ids_;  // One for each Allocation::pending_reason.
   TimeUs listed_at_ = 0;
   TimeUs changed_at_ = get_time_us();
   bool has_listed_ = false;

@@ -75,14 +75,16 @@ class SlurmBackend : public PoolBackend {
   absl::StatusOr<std::vector<Allocation>> list_allocations() override {
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> lines,
                              run_slurm_command({"squeue", "--all", "--me", "--noheader", "--name=" + job_name_,
-                                                "--format=job %i %T %V %S"}));
+                                                "--format=job %i %T %V %S %r"}));
     const int64_t now_seconds = get_unix_time_ms() / 1000;
     std::vector<Allocation> allocations;
     for (const std::string& line : lines) {
-      const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+      const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
       // A job that is COMPLETING has no worker any more, and a hung node can keep it in that state for hours.
-      if (fields.size() != 5 || fields[0] != "job" || fields[2] == "COMPLETING") continue;
+      if (fields.size() != 6 || fields[0] != "job" || fields[2] == "COMPLETING") continue;
       Allocation& allocation = allocations.emplace_back(Allocation{.id = fields[1], .state = parse_state(fields[2])});
+      if (fields[2] == "PENDING" && fields[5] != "None" && fields[5] != "Priority" && fields[5] != "Resources")
+        allocation.pending_reason = fields[5];
       int64_t submit_seconds = 0;
       int64_t start_seconds = 0;
       if (!absl::SimpleAtoi(fields[3], &submit_seconds)) submit_seconds = now_seconds;

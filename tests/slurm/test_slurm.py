@@ -131,6 +131,8 @@ def test_pool_says_why_sbatch_or_the_worker_fails(cluster, run_slurm_command, tm
     job_id = cluster.submit([{"name": "t", "command": "true"}])
     for arguments, expected_text in [
         (["--", "--partition=missing"], "invalid partition"),
+        (["--", "--hold", "--mem=100M"], "is pending with Reason=JobHeldUser"),
+        (["--", "-c8", "--mem=100M"], "is pending with Reason=PartitionConfig"),
         (["--worker-option=--bogus", "--", "--mem=100M", f"--chdir={tmp_path}"], "unknown command or argument --bogus"),
     ]:
         pool = cluster.spawn("pool", "pool", "slurm", "--max-workers=50", *arguments)
