@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include <regex>
 #include <thread>
 
 #include "base/checksum.h"
@@ -44,13 +45,24 @@ absl::StatusOr<std::filesystem::path> choose_directory(const PoolOptions& option
   return absl::InvalidArgumentError("HOME is not set, so the pool needs --directory");
 }
 
+// Returns the --drain-timeout in the pool's arguments, which may be shell text, or else the workers' default.
+TimeUs predict_drain_timeout(const PoolOptions& options) {
+  const bool is_slurm = options.backend == PoolOptions::Backend::kSlurm;
+  // The Slurm script passes half of KillWait, whose default is 30 s.
+  const TimeUs default_us = is_slurm ? 15 * kSecond : 60 * kSecond;
+  const std::string text = absl::StrJoin(is_slurm ? options.worker_arguments : options.arguments, " ");
+  std::smatch match;
+  if (!std::regex_search(text, match, std::regex("--drain-timeout[= ]([0-9a-z.]{1,32})"))) return default_us;
+  return parse_duration(match.str(1)).value_or(default_us);
+}
+
 class PoolLoop {
  public:
   PoolLoop(const PoolOptions& options, const std::string& name, SchedulerClient& client, PoolBackend& backend)
       : options_(options),
         client_(client),
         backend_(backend),
-        state_({options.max_workers, options.start_timeout_us},
+        state_({options.max_workers, options.start_timeout_us, predict_drain_timeout(options)},
                options.backend == PoolOptions::Backend::kSlurm
                    ? predict_worker_shape(options.arguments, options.worker_arguments)
                    : std::nullopt) {

@@ -148,7 +148,11 @@ void PoolState::mark_ending_workers() {
     const TimeUs spacing_us = lifetime_us / 3 / std::ssize(workers);
     planned_us = std::clamp(planned_us - spacing_us, remaining_us - std::abs(lifetime_us) / 3, remaining_us);
     // The successor should be there when the scheduler starts to copy the outputs, in the last tenth of the time.
-    const TimeUs lead_us = std::min(lifetime_us / 8 + 2 * start_delay_us_.value_or(0), lifetime_us / 2);
+    // It should also precede the worker's own last drain, which lasts at most half of the time limit. The lifetime ends
+    // in the middle of that drain.
+    const TimeUs drain_us = std::min(limits_.drain_timeout_us / 2, lifetime_us / 3) + kSecond;
+    const TimeUs lead_us =
+        std::min(std::max(lifetime_us / 8, drain_us) + 2 * start_delay_us_.value_or(0), lifetime_us / 2);
     entry->is_ending |= planned_us <= lead_us;
   }
 }

@@ -16,6 +16,7 @@ namespace handoff {
 struct PoolLimits {
   uint32_t max_workers = 0;
   TimeUs start_timeout_us = 0;  // For which an allocation may run without a worker.
+  TimeUs drain_timeout_us = 0;  // The --drain-timeout of its workers.
 };
 
 struct StartFailure {

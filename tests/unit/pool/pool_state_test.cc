@@ -30,7 +30,8 @@ class PoolStateTest : public testing::Test {
   void start_pool(uint32_t max_workers, bool knows_shape = true) {
     pb::WorkerShape shape;
     shape.set_cpus(4);
-    state_.emplace(PoolLimits{max_workers, 15 * kMinute}, knows_shape ? std::optional(shape) : std::nullopt);
+    state_.emplace(PoolLimits{max_workers, 15 * kMinute, drain_timeout_us_},
+                   knows_shape ? std::optional(shape) : std::nullopt);
   }
 
   bool has_joined(const Job& job) const { return job.has_worker && job.starts_at <= now_; }
@@ -109,6 +110,7 @@ class PoolStateTest : public testing::Test {
   uint64_t used_percent_ = 0;
   TimeUs queue_delay_us_ = 5 * kSecond;
   TimeUs run_time_us_ = kNever;
+  TimeUs drain_timeout_us_ = 0;
   bool has_time_limit_ = false;
   bool starts_worker_ = true;
   bool loses_replies_ = false;
@@ -245,6 +247,19 @@ TEST_F(PoolStateTest, EveryWorkerHasASuccessorBeforeItsLastTenth) {
     for (size_t index = 1; index < drain_times_.size(); ++index)
       EXPECT_GE(drain_times_[index] - drain_times_[index - 1], 2 * kMinute) << index;
   }
+}
+
+TEST_F(PoolStateTest, SuccessorJoinsBeforeTheLastDrainOfAShortAllocation) {
+  drain_timeout_us_ = kMinute;
+  start_pool(1);
+  has_time_limit_ = true;
+  run_time_us_ = 2 * kMinute;
+  load_ = 100;
+  for (const TimeUs end = now_ + 10 * kMinute; now_ < end; take_turn()) {
+    for (const auto& [id, job] : jobs_)
+      ASSERT_TRUE(job.is_draining || job.ends_at - now_ > drain_timeout_us_ / 2) << id;
+  }
+  EXPECT_THAT(drain_times_.size(), testing::AllOf(testing::Ge(5), testing::Le(8)));
 }
 
 TEST_F(PoolStateTest, BacksOffWhileAllocationsEndAtOnce) {
