@@ -81,6 +81,7 @@ PoolActions PoolState::handle_demand(TimeUs now, const pb::PoolDemand& demand) {
   if (demand.is_recovering()) return actions;
   const TimeUs elapsed_us = now - std::exchange(now_, now);
   const bool follows_outage = needs_.empty() || elapsed_us > kMaxReplyIntervalUs;
+  const bool had_shape = shape_.has_value();
   update_workers(demand, actions);
   mark_ending_workers();
   const uint32_t needed_count = count_needed_workers(demand);
@@ -91,7 +92,8 @@ PoolActions PoolState::handle_demand(TimeUs now, const pb::PoolDemand& demand) {
   if (is_stopping_) needs_ = {{now_, needed_count}};
   cancel_surplus_requests(demand.has_live_jobs(), actions);
   drain_surplus_workers();
-  actions.start_count = count_starts(needed_count);
+  // Without the shape, the scheduler has counted each task as a worker, even those that are for other pools.
+  if (had_shape == shape_.has_value()) actions.start_count = count_starts(needed_count);
   return actions;
 }
 

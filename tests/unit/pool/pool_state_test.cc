@@ -153,6 +153,15 @@ TEST_F(PoolStateTest, StartsOneWorkerToLearnItsShapeAndThenAWindowAtATime) {
   EXPECT_EQ(start_count_, 1000);
 }
 
+TEST_F(PoolStateTest, StartsNoSecondWorkerForALoadThatWasMeasuredWithoutItsShape) {
+  start_pool(3, /*knows_shape=*/false);
+  load_ = 3;
+  for (pb::PoolRequest request; !request.has_shape(); state_->fill_request(&request)) take_turn();
+  load_ = 0;
+  run_for(kMinute);
+  EXPECT_EQ(start_count_, 1);
+}
+
 TEST_F(PoolStateTest, CancelsTheNewestQueuedRequestsBeforeItDrainsAWorker) {
   start_pool(10);
   load_ = 1;
