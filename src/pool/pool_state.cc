@@ -277,7 +277,8 @@ void PoolState::fill_request(pb::PoolRequest* request) const {
   if (shape_) *request->mutable_shape() = *shape_;
   request->set_max_workers(limits_.max_workers);
   request->set_start_delay_us(start_delay_us_.value_or(0));
-  request->set_requested_count(count_entries(&Entry::is_pending));
+  // Before the first demand, the allocations that have a worker look pending too.
+  request->set_requested_count(needs_.empty() ? 0 : count_entries(&Entry::is_pending));
   request->clear_drained_allocations();
   for (const auto& [id, entry] : entries_) {
     if (entry.is_draining && entry.worker && !entry.worker->is_draining()) request->add_drained_allocations(id);

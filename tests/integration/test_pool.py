@@ -121,6 +121,17 @@ def test_starts_no_workers_for_a_task_that_outlasts_them(cluster, pool, tmp_path
     cluster.run("wait", job_id)
 
 
+def test_status_warns_of_time_limits_only_without_a_pool(cluster, pool, tmp_path):
+    process = pool.start(1, command=f"{WORKER_COMMAND} --time-limit 2m")
+    first_task = {"name": "first", "command": make_wait_command(tmp_path / "gate"), "outputs": ["x"]}
+    job_id = cluster.submit([first_task, {"name": "second", "command": "true", "inputs": ["first/x"]}])
+    wait_for_running_tasks(cluster, job_id, 1)
+    process.kill()
+    wait_for_note(cluster, job_id, "start the next workers earlier")
+    pool.start(1, command=f"{WORKER_COMMAND} --time-limit 2m")
+    wait_until(lambda: "start the next workers earlier" not in cluster.run("status", job_id).stdout)
+
+
 def test_first_worker_receives_the_files_and_last_one_keeps_the_results(cluster, pool, tmp_path, results):
     pool.start(3)
     (tmp_path / "input").write_text("genome\n")

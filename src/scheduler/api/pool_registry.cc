@@ -69,6 +69,13 @@ void PoolRegistry::add_notes(pb::ClientReply* reply) const {
     if (status.state() != "running") return;
     for (const auto& [name, pool] : pools_) {
       if (!is_responsive(pool)) continue;
+      // The note of describe_deadline_risk advises what a working pool does by itself.
+      if (pool.request.max_workers() > 0 && pool.request.problem().empty()) {
+        auto& notes = *status.mutable_notes();
+        const auto note = std::ranges::find_if(
+            notes, [](const std::string& text) { return text.starts_with("all workers reach their time limits"); });
+        if (note != notes.end()) notes.erase(note);
+      }
       if (const uint32_t count = pool.request.requested_count(); count > 0)
         status.add_notes(fmt::format("pool {} has requested {} worker{}", name, count, count == 1 ? "" : "s"));
       for (auto [entry, end] = pool.unserved_tasks.equal_range(status.id()); entry != end; ++entry)

@@ -349,6 +349,16 @@ TEST_F(PoolStateTest, ChangesNothingAcrossARestartAndAFailover) {
   EXPECT_TRUE(jobs_.empty());
 }
 
+TEST_F(PoolStateTest, RestartDoesNotCountActiveWorkersAsRequested) {
+  start_pool(2);
+  load_ = 2;
+  run_for(kMinute);
+  ASSERT_EQ(count_active_workers(), 2);
+  start_pool(2);
+  take_turn();
+  EXPECT_EQ(requested_count_, 0);
+}
+
 TEST_F(PoolStateTest, StopLeavesOnlyTheWorkersThatJobsUse) {
   start_pool(10);
   load_ = 3;
