@@ -226,7 +226,7 @@ void PoolState::cancel_allocation(const std::string& id, PoolActions& actions) {
 
 void PoolState::cancel_surplus_requests(bool has_live_jobs, PoolActions& actions) {
   // Until a worker has been recognized, a running allocation may have one that lacks HANDOFF_ALLOCATION.
-  const bool may_cancel_running = start_delay_us_ || !has_live_jobs || limits_.max_workers == 0;
+  const bool may_cancel_running = start_delay_us_ || !has_live_jobs || limits_.max_workers == 0 || is_stopping_;
   std::vector<std::tuple<bool, TimeUs, std::string>> requests;
   for (const auto& [id, entry] : entries_) {
     const bool is_queued = entry.state == Allocation::State::kQueued;

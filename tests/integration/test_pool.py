@@ -132,6 +132,15 @@ def test_status_warns_of_time_limits_only_without_a_pool(cluster, pool, tmp_path
     wait_until(lambda: "start the next workers earlier" not in cluster.run("status", job_id).stdout)
 
 
+def test_interrupt_cancels_the_first_run_before_its_worker_joins(cluster, pool, tmp_path):
+    process = pool.start(1, command="sleep 600; true")
+    wait_for_note(cluster, submit_gated_tasks(cluster, tmp_path / "gate", 1), "has requested 1 worker")
+    wait_until(pool.list_live_runs, "the run has started")
+    process.send_signal(signal.SIGINT)
+    assert process.wait() == 0
+    wait_until(lambda: not pool.list_live_runs(), "the run has ended")
+
+
 def test_first_worker_receives_the_files_and_last_one_keeps_the_results(cluster, pool, tmp_path, results):
     pool.start(3)
     (tmp_path / "input").write_text("genome\n")
