@@ -59,6 +59,8 @@ The worker that holds the files of a job without a store is still replaced, beca
 - The successor was meant to join before its predecessor drains. In an allocation of one minute, the script's own drain starts 30 s after the start, which is about when the successor
   is requested. So the pool also treats a worker's own drain as its end, which covers preemption too.
 - Busy workers were first drained only above twice the need. A pool that was restarted with a lower `--max-workers` would then have stayed above it.
+- The lead time first ignored the worker's own last drain, so short allocations left a gap of one start delay. The worker does not report its `--drain-timeout`, and a self-started drain
+  cannot be told from a preemption, so the pool reads the option from its arguments.
 - A pool that rightly started nothing left the job with "no worker is active" and no reason. The status now names the request that does not fit.
 
 ## Not covered
