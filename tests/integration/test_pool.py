@@ -122,13 +122,13 @@ def test_starts_no_workers_for_a_task_that_outlasts_them(cluster, pool, tmp_path
 
 
 def test_status_warns_of_time_limits_only_without_a_pool(cluster, pool, tmp_path):
-    process = pool.start(1, command=f"{WORKER_COMMAND} --time-limit 2m")
+    process = pool.start(1, command=f"{WORKER_COMMAND} --time-limit 1h")
     first_task = {"name": "first", "command": make_wait_command(tmp_path / "gate"), "outputs": ["x"]}
     job_id = cluster.submit([first_task, {"name": "second", "command": "true", "inputs": ["first/x"]}])
     wait_for_running_tasks(cluster, job_id, 1)
     process.kill()
     wait_for_note(cluster, job_id, "start the next workers earlier")
-    pool.start(1, command=f"{WORKER_COMMAND} --time-limit 2m")
+    pool.start(1, command=f"{WORKER_COMMAND} --time-limit 1h")
     wait_until(lambda: "start the next workers earlier" not in cluster.run("status", job_id).stdout)
 
 
