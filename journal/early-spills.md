@@ -48,3 +48,10 @@ machine, once each, and gave the same results.
 |---|---|---|
 | 120 MB | 142.5 s, 0.48 GB spilled, 8 repeated attempts | 40.0 s, 0.75 GB spilled |
 | 400 MB | 38.0 s, nothing spilled | 37.8 s, nothing spilled |
+
+## Results that are being synced
+
+Under TSan, a job whose results are ten times its disks spilled 16 MB, although its exports free every byte. Delayed exports repeated that in 3 of 60 runs of the
+plain build. Results that wait for their export count towards the peak, so slow exports make a job exceed the pool. Those results are not spilled, but one
+whose sync was still running did not count as waiting yet. In the simulator, with syncs of 3 s, 240 of 320 MB went to the store. An early spill now leaves out
+outputs that are being synced, and neither the simulator nor 48 further runs spilled anything. Slow exports can still make a job spill its intermediate outputs early.

@@ -103,7 +103,8 @@ void spill_waiting_replicas(State& state, WorkerEntry& worker) {
     const uint32_t rank = find_next_use(job, get_index(key));
     const TaskIndex task = rank == kNone ? kNone : job.plan->task_order[rank];
     const bool is_due = task != kNone && (job.tasks[task].is_ready || job.get_row(task).state != TaskState::kPending);
-    if (is_due || !exceeds_pool(state, job)) {
+    // A result that is being synced does not await its delivery yet, which will free it without a spill.
+    if (is_due || job.is_syncing(job.graph->get_producer(get_index(key))) || !exceeds_pool(state, job)) {
       kept_keys.push_back(key);
     } else if (job.is_in_store(get_index(key)) && worker.get_replica_state(key) == ReplicaState::kDurable) {
       stored_keys.emplace_back(rank, key);

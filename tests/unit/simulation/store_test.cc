@@ -59,5 +59,27 @@ TEST(StoreTest, JobThatFillsTwoThirdsOfThePoolSpillsNothing) {
   EXPECT_EQ(status.bytes_spilled(), 0U);
 }
 
+// Each task writes a result of 8 MB. The results fill the disks, because the exports are slower than the tasks.
+TEST(StoreTest, ResultIsNotSpilledWhileItIsSynced) {
+  std::string text;
+  for (int sample = 0; sample < 40; ++sample) {
+    text +=
+        fmt::format(
+            R"({{"name":"s{0}","outputs":["x"],"results":["x"],"disk":"8MB","command":["task","s{0}","x:8000000"]}})",
+            sample) +
+        "\n";
+  }
+  Scenario scenario = {.workers = std::vector<WorkerSettings>(
+                           2, {.cpus = 2, .disk_limit_bytes = 40'000'000, .link_bytes_per_second = 4e6}),
+                       .jobs = {{.graph = compile_json_lines(text).value().graph, .may_exceed_disks = true}},
+                       .deadline = 1000 * kSecond};
+  scenario.hardware.replica_sync_us = 3 * kSecond;
+  add_storage(scenario, /*exports_results=*/true);
+  const SimulationResult result = run_simulation(scenario);
+  EXPECT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+  EXPECT_EQ(result.job_statuses.at(0).bytes_spilled(), 0U);
+}
+
 }  // namespace
 }  // namespace handoff::simulation
