@@ -34,3 +34,7 @@ or if the request that starts it takes effect after the second pass. Both are in
 After the fixes, one run of over 30 left such an upload in a finished job (`--seed 304 --duration 25 --outages storage --targets workers
 --gap-seconds 1 --job-count 4 --latency 0.4`). The request that started it arrived after the successor's listing, from a worker that had been
 paused, and no abort followed. A finished job gets no cleanup of its results URL. Ordering one whenever an export was cancelled would cover this case.
+
+A later run of `--seed 2 --hold-rate 0.5 --rival-rate 1` left the five uploads of one export. Its worker had been paused for 13 s, during which another cluster's submit
+removed the markers. The logs fit this order, although no request log confirms it: the worker continued, started the uploads, and cancelled the export for its lapsed
+lease before their ids arrived. An export that is interrupted in that step now writes its marker again, so the repeated cleanup and the next submit find those paths.

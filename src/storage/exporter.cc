@@ -20,10 +20,11 @@ class ExportProcedure {
   // An export writes its marker and its intent before it lists the others, and so does a submit with its epoch. Of two
   // that race, at least one therefore sees the other.
   absl::StatusOr<pb::ExportReceipt> run_steps() {
-    pb::ExportIntent plan;
-    HANDOFF_RETURN_IF_ERROR(staged_export_->plan_uploads(&plan));
-    HANDOFF_RETURN_IF_ERROR(context_.write_intent(plan, context_.id.get_marker_url(context_.results_url)));
+    HANDOFF_RETURN_IF_ERROR(staged_export_->plan_uploads(&plan_));
+    HANDOFF_RETURN_IF_ERROR(write_marker());
+    may_have_unknown_uploads_ = is_s3_;
     HANDOFF_RETURN_IF_ERROR(staged_export_->start_uploads(&intent_));
+    may_have_unknown_uploads_ = false;
     HANDOFF_RETURN_IF_ERROR(context_.write_intent(intent_, get_record_url()));
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> obsolete_ids, abort_predecessors());
     HANDOFF_RETURN_IF_ERROR(staged_export_->write_contents());
@@ -48,6 +49,8 @@ class ExportProcedure {
         status = std::move(fence_status);
     }
     const DeadlineScope cleanup(kCleanupTimeoutUs);
+    // A submit may have removed the marker while this process was paused, before the uploads started.
+    if (may_have_unknown_uploads_ && is_interruption(status)) write_marker().IgnoreError();
     const absl::Status abort_status = is_s3_ ? abort_s3_export(context_.storage, context_.results_url, intent_)
                                              : abort_file_export(context_.results_url, context_.id, intent_);
     // Once a result may have changed, the intent must keep fencing the lower exports.
@@ -62,6 +65,9 @@ class ExportProcedure {
   }
 
  private:
+  absl::Status write_marker() const {
+    return context_.write_intent(plan_, context_.id.get_marker_url(context_.results_url));
+  }
   std::string get_record_url() const { return context_.id.get_record_url(context_.results_url); }
 
   // Returns the exports whose records are obsolete once this one has its receipt: aborted ones, which would make the
@@ -101,8 +107,10 @@ class ExportProcedure {
 
   ExportContext context_;
   const bool is_s3_;
+  pb::ExportIntent plan_;  // The paths of the uploads, without their ids.
   pb::ExportIntent intent_;
   const std::unique_ptr<StagedExport> staged_export_;
+  bool may_have_unknown_uploads_ = false;
   bool may_have_published_ = false;
 };
 

@@ -108,6 +108,22 @@ def test_cancel_removes_an_upload_whose_id_no_worker_knows(
     wait_until(lambda: not bucket.list_incomplete_uploads(), "the uploads are aborted", timeout=30)
 
 
+def test_cancelled_export_restores_the_marker_of_its_unknown_upload(
+    bucket: Bucket, start_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = start_cluster(worker_count=1)
+    bucket.proxy.faults = [fault := Fault("hold", r"^POST .*/t/x\?uploads")]
+    job_id = cluster.submit(make_single_job("new"), "--results", f"{bucket.url}/results")
+    wait_until(lambda: fault.hit_count > 0, "the export starts its upload")
+    (marker,) = (key for key in bucket.list_keys() if "/.handoff/pending/" in key)
+    bucket.delete_object(marker)  # As the submit of another cluster does.
+    cluster.run("cancel", job_id)
+    wait_until(lambda: marker in bucket.list_keys(), "the marker is back", timeout=10)
+    bucket.proxy.faults = []
+    wait_until(bucket.list_incomplete_uploads)
+    wait_until(lambda: not bucket.list_incomplete_uploads(), "the upload is aborted", timeout=30)
+
+
 def test_finished_job_removes_the_upload_of_a_file_that_its_rerun_lacks(
     bucket: Bucket, start_cluster: Callable[..., Cluster]
 ) -> None:
