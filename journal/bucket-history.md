@@ -38,3 +38,11 @@ paused, and no abort followed. A finished job gets no cleanup of its results URL
 A later run of `--seed 2 --hold-rate 0.5 --rival-rate 1` left the five uploads of one export. Its worker had been paused for 13 s, during which another cluster's submit
 removed the markers. The logs fit this order, although no request log confirms it: the worker continued, started the uploads, and cancelled the export for its lapsed
 lease before their ids arrived. An export that is interrupted in that step now writes its marker again, so the repeated cleanup and the next submit find those paths.
+
+## Objects that SeaweedFS cannot read
+
+With 16 servers side by side, the race of three exports failed in 7 of 32 runs on SeaweedFS: the backup of the occupant got HTTP status 500 until the retries ended.
+Its log showed that the occupant's chunks were gone, presumably because an abort had raced with the completion of the same upload. The first guess, a collision at the
+backup's URL, was wrong: a second copy failed too. Such an occupant is this job's own superseded result, and one with a receipt never got a backup. So an intent now
+records the token of each upload, and an occupant with the token of an aborted export of the same job gets none either.
+Under the same load, 48 of 48 runs then passed.

@@ -84,6 +84,9 @@ class ExportProcedure {
       if (id.epoch != context_.id.epoch) continue;
       for (const pb::ExportReceipt::Result& result : record.receipt().results())
         context_.own_versions.emplace(result.path(), result.version());
+      for (const pb::ExportIntent::Upload& upload : record.intent().uploads()) {
+        if (!upload.token().empty()) context_.own_uploads.emplace(upload.path(), upload.token());
+      }
     }
     return obsolete_ids;
   }

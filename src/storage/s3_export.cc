@@ -46,6 +46,7 @@ class S3Export final : public StagedExport {
       pb::ExportIntent::Upload& upload = *intent->add_uploads();
       upload.set_path(object.path);
       upload.set_upload_id(object.upload->get_id());
+      upload.set_token(object.upload->get_token());
     }
     return status;
   }
@@ -154,9 +155,14 @@ class S3Export final : public StagedExport {
     return occupants;
   }
 
-  // Sets backup->url, unless the occupant has the bytes that replace it.
+  // Sets backup->url, unless this job has written the occupant, or it has the bytes that replace it.
   absl::Status plan_backup(Backup* backup) const {
     const ObjectInfo& occupant = backup->occupant;
+    // In SeaweedFS, an object whose completion has raced with its abort cannot even be read.
+    if (!context_.own_uploads.empty()) {
+      HANDOFF_ASSIGN_OR_RETURN(const std::string token, read_upload_token(client_, get_url(occupant.name)));
+      if (context_.own_uploads.contains({occupant.name, token})) return absl::OkStatus();
+    }
     if (const Object* object = find_object(occupant.name);
         object != nullptr && object->member.digest.size_bytes == occupant.size_bytes) {
       HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest,

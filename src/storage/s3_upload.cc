@@ -131,4 +131,9 @@ absl::StatusOr<ObjectInfo> S3Upload::complete_upload(const HttpHeaders& headers)
   return make_storage_error(absl::StatusCode::kAborted, url_, "the upload was aborted or its object was replaced");
 }
 
+absl::StatusOr<std::string> read_upload_token(S3Client& client, std::string_view url) {
+  HANDOFF_ASSIGN_OR_RETURN(const HttpResponse response, request_headers(client, url));
+  return std::string(response.get_header(kTokenHeader));
+}
+
 }  // namespace handoff

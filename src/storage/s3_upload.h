@@ -28,6 +28,7 @@ class S3Upload {
   static absl::StatusOr<S3Upload> start(S3Client& client, std::string_view url, HttpHeaders headers = {});
 
   const std::string& get_id() const { return id_; }
+  const std::string& get_token() const { return token_; }
 
   absl::Status upload_parts(UploadReader& reader);
   absl::Status copy_parts(std::string_view source_url, uint64_t size_bytes);
@@ -46,5 +47,8 @@ class S3Upload {
   std::string token_;  // In the object's metadata.
   std::vector<std::string> part_etags_;
 };
+
+// Returns S3Upload::get_token of the upload that created the object at `url`. Empty if another program created it.
+absl::StatusOr<std::string> read_upload_token(S3Client& client, std::string_view url);
 
 }  // namespace handoff

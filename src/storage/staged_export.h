@@ -17,6 +17,8 @@ struct ExportContext {
   TimeUs lease_us = 0;
   // The path and the version of each result that this job has exported before.
   std::set<std::pair<std::string, std::string>> own_versions;
+  // The path and the token of each S3 upload of this job's aborted exports, which may have completed.
+  std::set<std::pair<std::string, std::string>> own_uploads;
 
   FileDigest get_digest(size_t result_index) const;
   // Returns kDataLoss unless the replica has its digest. Leaves its descriptor at offset 0.
