@@ -183,8 +183,10 @@ _handoff_worker_id=$!
 wait "$_handoff_worker_id" && exit || _handoff_exit_code=$?
 $_handoff_is_cancelled || exit "$_handoff_exit_code"
 trap '' TERM
+# On a busy node each iteration takes much longer than its sleep, so the clock ends the loop too.
+SECONDS=0
 for ((_handoff_count = 0; _handoff_count < _handoff_kill_wait_seconds * 20 / 3; ++_handoff_count)); do
-  kill -0 "$_handoff_worker_id" 2> /dev/null || break
+  if ((SECONDS > _handoff_kill_wait_seconds * 2 / 3)) || ! kill -0 "$_handoff_worker_id" 2> /dev/null; then break; fi
   sleep 0.1
 done
 kill -KILL "$_handoff_worker_id" 2> /dev/null || true
