@@ -30,3 +30,7 @@ for a label with `total`. So `Total,NA,1` below a single sample with 1 is a samp
 exemption for a method without parameters no longer applies to `Total`, and a spreadsheet's errors count as missing values. Test:
 `SampleSheetTest.AcceptsMethodsThatAreNamedLikeSummaries`. Another tester (a model) found that such a `Mean,NA` hid a `Total` row
 above it, which is now tested too. A last row `Mean,NA,NA` alone still passes for a method.
+
+**Later rule.** Comparing only the first filled cell with a list missed `3,Total,300` and `Sub-total,300`. A row is now refused if a summary word occurs in
+that cell or in any column that names tasks, whatever the punctuation. Other columns are not checked, because `mean` and `total` are ordinary values
+of columns such as `method`.

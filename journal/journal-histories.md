@@ -24,6 +24,9 @@ A failover compares nothing. After a power cut, every journal is still a prefix 
 | | Sync etcd, and let Raft decide | Rejected on a prototype of 0.5.0. A durable etcd 3.4.23 served without an acknowledged write after one member was restored from a backup while another was down |
 | | Containment only | Chosen. A prototype of 15 lines on 0.5.0 passed 60 seeds of `group_test` |
 | One survivor beside two empty disks | It contains the others, so continue | Rejected: the lost disks may have had more. Two members that have never joined a generation now need a confirmation, unless the third journal is a single scheduler's, which has all its records |
+| A survivor without records | Continue, since all three journals are empty | The first version. A test paused a member right after the group's start, and the group later started empty without asking |
+| | Ask if its journal has a generation's number | Chosen. The number is stored with the first entry of the log, which proves that a second member had joined |
+| | Ask if it has only reserved a number | Rejected by argument: a power cut during the first start leaves the same three disks. A survivor that stopped before the first entry therefore stays undetectable, unless a worker has joined the group |
 | A power cut just after a confirmation | Keep the option on the command line | Rejected by argument: the code covers the three journals, and the confirmed one changes with its first record. A journal with a worker's mark also needs the same option for another code |
 | | The other members set their journals aside when they join | Rejected by argument: if the confirmed journal then proves to be damaged, three empty members would start a new cluster |
 | | The new history names the journals that were given up | Chosen. The entry has the exact epoch and position, and ends at the first comparison in which no member has that journal |

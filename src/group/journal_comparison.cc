@@ -23,10 +23,8 @@ bool has_single_survivor(const MemberStatuses& statuses) {
   const auto is_new = [](const pb::MemberStatus& status) {
     return status.journal().position() == 0 && get_reserved_number(status) == 0;
   };
-  const auto has_group_records = [](const pb::MemberStatus& status) {
-    return status.journal().position() != 0 && status.journal().generation() != 0;
-  };
-  return std::ranges::count_if(statuses, is_new) == kGroupSize - 1 && std::ranges::any_of(statuses, has_group_records);
+  const auto has_group_journal = [](const pb::MemberStatus& status) { return status.journal().generation() != 0; };
+  return std::ranges::count_if(statuses, is_new) == kGroupSize - 1 && std::ranges::any_of(statuses, has_group_journal);
 }
 
 std::optional<size_t> find_proven_index(const MemberStatuses& statuses) {

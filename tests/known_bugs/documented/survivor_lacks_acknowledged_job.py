@@ -17,7 +17,7 @@ def show_bug(cluster):
     group = Group(cluster)
     group.start_members()
     leader, follower, survivor = group.wait_for_all_members()
-    # If the survivor had no record, three empty journals would start a generation without a confirmation.
+    # If the survivor had stored nothing from a leader, the group would start without a confirmation.
     cluster.submit([make_task("earlier", "touch out/x")])
     wait_for_equal_journals(cluster)
     if not IS_CONTROL:

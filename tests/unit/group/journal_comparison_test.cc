@@ -68,6 +68,7 @@ TEST_F(JournalComparisonTest, ContinuesOnlyAJournalThatContainsTheOthers) {
       {"second single scheduler", {run_single(regrouped), ended, current_}, true},
       {"single scheduler that wrote nothing", {ahead, run_single(current_, 0), current_}, true},
       {"single survivor", {current_, empty_, empty_}, false},
+      {"single survivor without records", {add_records(run_group(empty_), -10), empty_, empty_}, false},
       {"two histories", {run_group(common_), current_, empty_}, false},
       {"two histories and their ancestor", {run_group(common_, 3), current_, common_}, false},
       {"two members against one", {run_group(common_, 3), current_, current_}, false},

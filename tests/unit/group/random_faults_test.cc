@@ -64,7 +64,7 @@ class RandomFaults {
     const std::vector<uint64_t>& longer_ids = is_first_longer ? first_ids : second_ids;
     const auto [end, longer_end] = std::ranges::mismatch(ids, longer_ids);
     const bool has_diverged = end != ids.end() && longer_end != longer_ids.end();
-    const bool has_single_survivor = ids.empty() + first_ids.empty() + second_ids.empty() == 2;
+    const bool has_single_survivor = ids.empty() + first_ids.empty() + second_ids.empty() >= 2;
     SIMULATION_EXPECT(has_diverged || has_single_survivor, "the members wait although one journal contains the others");
     simulation_.confirm_journal(is_first_longer ? first : second);
     ++confirmation_count_;
