@@ -134,3 +134,10 @@ that survives the failover together. Beyond that, only a lower cost per byte hel
 The rehearsal kept the worker directories on a disk that emulates power losses, and 33% of its cores' time went to the kernel and other programs, with the tunnel
 among them. So the sampler got a column for the tunnel, and the run used the plain disk, since no lost worker returns during it. It therefore does not test the workers' syncs.
 Both clusters together cost 98 core-hours.
+
+## The second question: the new policy on 32 machines
+
+The model of risk, the waves and the recovered homes were tuned in the simulator and with small objects on one machine, where a copy costs
+no CPU time and a link is never slow. On one-core machines every copied byte competes with the tasks. Half of `full` on 32 workers writes
+490 GB, which one machine's single disk and shared cores cannot show. So: is the new code slower than 0.5.0 without faults, and when five workers and the
+scheduler lose power, do its copies save more than they cost? This is the smallest cluster for which there is a goal, and its runs rehearse the one on 400.
