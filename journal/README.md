@@ -241,6 +241,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-group-accepts-other-release](bug-group-accepts-other-release.md) | A group accepted a member of another release |
 | [bug-group-access-file-hides-scheduler](bug-group-access-file-hides-scheduler.md) | A running scheduler could not be reached with the access file of its future group |
 | [bug-growing-linked-input](bug-growing-linked-input.md) | Appending to a linked input passed the disk limit |
+| [bug-handshake-overload](bug-handshake-overload.md) | Workers never joined a scheduler whose handshakes were overloaded |
 | [bug-hard-link-uses-retry](bug-hard-link-uses-retry.md) | A tool's refusal of a hard link used a retry |
 | [bug-harmless-exit-codes](bug-harmless-exit-codes.md) | A killed helper, or `grep` without a match, failed its task |
 | [bug-header-letter-case](bug-header-letter-case.md) | A header edit from `ref` to `REF` outdated nothing |

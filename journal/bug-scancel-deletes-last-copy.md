@@ -9,6 +9,9 @@
   scheduler never returns. Test: `test_worker_of_an_unlimited_allocation_has_a_time_limit`, with `IdleTimeoutTest`.
   Another tester (a model) showed that this limit of 3650 days cost the worker its preference over one with 5 minutes left. A worker now
   reports no lifetime for it. Test: `IdleTimeoutTest.WorkerOfAnUnlimitedAllocationReportsNoLifetime`.
+- **Fixed later:** The script kills a hung worker after two thirds of `KillWait`, to have time for the cleanup. It counted sleeps of 0.1 s, which take much longer
+  on a busy node, so Slurm's kill came first and the directory stayed. The clock now ends that wait too. The count remains, because `SECONDS` has whole seconds and
+  follows changes of the clock. Test: `test_cancelled_worker_is_killed_by_the_clock_on_a_busy_node`.
 - **Why the rest has no fix:** Slurm kills every process after `KillWait`, whatever the script does. If no peer has taken the bytes by
   then, they can be only in these locations:
 

@@ -162,3 +162,10 @@ A test that a late worker is still in time must have a deadline, so the two test
 scheduler restarts with a lease of 24 s, and the worker is late by the same third or quarter of that. This leaves 20 s instead of 2.6 s. They no
 longer use the watchdog, so no run is repeated or skipped. The older-journal test fails with a grace period of a sixth of a lease, and the
 late-worker test if an awaited worker is lost after a quarter. They take 12 s longer together.
+
+## After 0.5.0
+
+| Test | Cause | Fix |
+|---|---|---|
+| `test_mass_restart.py`, under TSan | [The product and the emulator](bug-handshake-overload.md) | Both are changed |
+| Any bucket test of `tests/faults`, after one of `tests/integration` in the same process | Each suite entered a new network namespace, and the session's MinIO stayed in the first | A process enters one only once |

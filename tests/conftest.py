@@ -7,7 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from harness import delete_test_files
+from harness import delete_test_files, enter_network_namespace
 from object_store import Bucket, S3Server
 from slow_tests_first import SlowTestsFirst
 
@@ -54,6 +54,7 @@ def isolate_storage() -> Iterator[None]:
 
 @pytest.fixture(scope="session")
 def minio_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Server]:
+    enter_network_namespace()
     directory = tmp_path_factory.mktemp("minio")
     with closing(S3Server("minio", directory)) as server:
         yield server

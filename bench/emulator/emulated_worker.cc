@@ -33,8 +33,9 @@ uint64_t get_output_size(const pb::TaskSpec& spec, int output_index, uint64_t de
 
 }  // namespace
 
-EmulatedWorker::EmulatedWorker(asio::io_context& io_context, Fleet& fleet, uint32_t index)
+EmulatedWorker::EmulatedWorker(asio::io_context& io_context, ConnectQueue& connect_queue, Fleet& fleet, uint32_t index)
     : io_context_(io_context),
+      connect_queue_(connect_queue),
       fleet_(fleet),
       member_(fleet.members[index]),
       name_(fmt::format("emulated-{}", index)),
@@ -105,6 +106,12 @@ void EmulatedWorker::advance() {
 }
 
 void EmulatedWorker::apply_effect(const worker::Connect&) {
+  connect_queue_.add_connection([this, disconnect_count = disconnect_count_] {
+    if (disconnect_count == disconnect_count_) start_connection();
+  });
+}
+
+void EmulatedWorker::start_connection() {
   ConnectionCallbacks callbacks;
   callbacks.on_connected = [this] {
     deliver_event(worker::Connected{name_ + ".invalid:1"});
@@ -124,6 +131,7 @@ void EmulatedWorker::handle_close() {
 }
 
 void EmulatedWorker::apply_effect(const worker::Disconnect&) {
+  ++disconnect_count_;
   locator_.cancel_request();
   connection_.reset();
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "connect_queue.h"
 #include "discovery/scheduler_locator.h"
 #include "fleet.h"
 #include "net/connection.h"
@@ -18,7 +19,7 @@ namespace handoff {
 // Not thread-safe: belongs to the thread that runs `io_context`.
 class EmulatedWorker {
  public:
-  EmulatedWorker(asio::io_context& io_context, Fleet& fleet, uint32_t index);
+  EmulatedWorker(asio::io_context& io_context, ConnectQueue& connect_queue, Fleet& fleet, uint32_t index);
 
   // Stops for good, as a killed process does.
   void kill();
@@ -34,6 +35,7 @@ class EmulatedWorker {
   };
 
   void deliver_event(worker::Event event);
+  void start_connection();
   void handle_close();
   void receive_frame(std::string_view payload);
   // Applies effects until there are none, and sets the timer.
@@ -76,12 +78,14 @@ class EmulatedWorker {
   void apply_effect(const worker::CancelOrder&) {}
 
   asio::io_context& io_context_;
+  ConnectQueue& connect_queue_;
   Fleet& fleet_;
   Fleet::Member& member_;
   const std::string name_;
   worker::Worker state_machine_;
   SchedulerLocator locator_;
   std::shared_ptr<Connection> connection_;
+  uint64_t disconnect_count_ = 0;
   asio::steady_timer timer_;
   std::optional<TimeUs> lease_deadline_us_;
   TimeUs timer_deadline_us_ = 0;  // 0 if the timer is not set.

@@ -22,21 +22,22 @@ constexpr char kDescription[] =
     "the line `COMMAND INDEX...` first applies `join`, `kill`, `silence` or `drain` to those workers.";
 
 void apply_command(const std::string& command, std::optional<EmulatedWorker>& worker, asio::io_context& io_context,
-                   Fleet& fleet, uint32_t index) {
+                   ConnectQueue& connect_queue, Fleet& fleet, uint32_t index) {
   HANDOFF_CHECK(worker.has_value() != (command == "join"), "command={} does not apply to index={}", command, index);
   if (command == "kill") return worker->kill();
   if (command == "silence") return worker->silence();
   if (command == "drain") return worker->start_drain();
   HANDOFF_CHECK(command == "join", "command={} is unknown", command);
-  worker.emplace(io_context, fleet, index);
+  worker.emplace(io_context, connect_queue, fleet, index);
 }
 
 int run_fleet(Fleet& fleet, uint32_t thread_count) {
   std::deque<asio::io_context> io_contexts;
-  while (io_contexts.size() < thread_count) io_contexts.emplace_back(1);
+  std::deque<ConnectQueue> connect_queues;
+  while (io_contexts.size() < thread_count) connect_queues.emplace_back(io_contexts.emplace_back(1));
   std::vector<std::optional<EmulatedWorker>> workers(fleet.members.size());
   for (uint32_t index = 0; index < fleet.options.worker_count; ++index) {
-    workers[index].emplace(io_contexts[index % thread_count], fleet, index);
+    workers[index].emplace(io_contexts[index % thread_count], connect_queues[index % thread_count], fleet, index);
   }
   std::vector<std::jthread> threads;
   if (fleet.options.has_collector) threads.emplace_back(run_emulated_collector, std::cref(fleet));
@@ -53,8 +54,9 @@ int run_fleet(Fleet& fleet, uint32_t thread_count) {
     if (std::string command; words >> command) {
       for (uint32_t index; words >> index;) {
         asio::io_context& io_context = io_contexts[index % thread_count];
-        asio::post(io_context,
-                   [&, command, index] { apply_command(command, workers.at(index), io_context, fleet, index); });
+        asio::post(io_context, [&, command, index] {
+          apply_command(command, workers.at(index), io_context, connect_queues[index % thread_count], fleet, index);
+        });
       }
     }
     std::cout << fleet.take_report() << "\n" << std::flush;

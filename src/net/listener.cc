@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <deque>
 #include <map>
@@ -24,6 +25,8 @@ constexpr int kAcceptBatchCount = 256;
 // A younger handshake is not evicted, so that a burst of real peers waits in the kernel's backlog instead. The age
 // includes that wait, so idle connections delay a peer behind them only by about this long.
 constexpr TimeUs kMinEvictionAgeUs = 500 * kMillisecond;
+// With this many handshakes in progress, a long wait shows an overload rather than a pause of this process.
+constexpr size_t kMinOverloadedCount = 64;
 constexpr auto kAcceptPause = std::chrono::milliseconds(20);
 constexpr TimeUs kWarningIntervalUs = 10 * kSecond;
 
@@ -119,9 +122,19 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
     };
     callbacks.on_answered = [this, id] { unanswered_ids_.erase(id); };
     unanswered_ids_.insert(id);
+    is_overloaded_ = handshakes_.size() >= kMinOverloadedCount;
+    // This handler precedes the connection's first read, and follows those of the earlier connections.
+    asio::post(io_context_, [weak_self = weak_from_this(), id] {
+      if (const auto self = weak_self.lock()) self->close_if_overdue(id);
+    });
     handshakes_[id] = {
         Connection::accept(io_context_, tls_, std::move(socket), std::move(callbacks), options_.connection),
         connected_at_us};
+  }
+
+  void close_if_overdue(uint64_t id) {
+    if (!is_overloaded_ || !unanswered_ids_.contains(id)) return;
+    if (get_time_us() - handshakes_.at(id).connected_at_us >= options_.max_overloaded_wait_us) take_handshake(id);
   }
 
   // Rate-limited, so that an unauthenticated peer cannot fill the log.
@@ -143,6 +156,7 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
   std::set<uint64_t> unanswered_ids_;
   std::vector<std::shared_ptr<TcpListener>> further_listeners_;
   uint64_t next_handshake_id_ = 0;
+  bool is_overloaded_ = false;  // As of the latest accept.
   TimeUs next_warning_at_us_ = 0;
 };
 

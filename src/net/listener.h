@@ -12,6 +12,10 @@ struct ListenerOptions {
   // Beyond this many connections in their handshake, or a quarter of RLIMIT_NOFILE, the oldest that has not shown the
   // secret is closed. Without one, further connections wait in the kernel's backlog.
   size_t max_unauthenticated_count = 1024;
+  // While many connections wait for their handshake, one that has waited this long is closed without an answer. Its
+  // peer is about to time out and retry, so a listener that answered the oldest first would never complete a handshake
+  // again.
+  TimeUs max_overloaded_wait_us = 3 * kSecond;
   // Threads that accept and perform the handshakes. With 0, the listener's io_context does.
   size_t handshake_thread_count = 0;
 };

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import json
 import os
 import random
@@ -48,10 +49,12 @@ def run_handoff(
     return result
 
 
+@functools.cache
 def enter_network_namespace() -> None:
     """Gives this thread and its later threads and children their own loopback ports, if it has CAP_SYS_ADMIN.
 
-    reserve_port cannot keep a port from an unrelated server that names it.
+    reserve_port cannot keep a port from an unrelated server that names it. Only the first call has an effect, because
+    the servers of session fixtures stay in the namespace in which they were started.
     """
     clone_newnet = 0x40000000
     if ctypes.CDLL(None).unshare(clone_newnet) == 0:

@@ -1,18 +1,25 @@
 """The harness isolates a test from other programs, and leaves no process behind."""
 
 import os
+import socket
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import Cluster, wait_until
+from harness import Cluster, enter_network_namespace, wait_until
 
 
 def test_ports_are_private():
     if subprocess.run(["unshare", "--net", "true"]).returncode != 0:
         pytest.skip("needs a network namespace (root with CAP_SYS_ADMIN)")
     assert os.readlink("/proc/thread-self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net")
+
+
+def test_server_stays_reachable_when_another_suite_starts():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        enter_network_namespace()
+        socket.create_connection(server.getsockname()).close()
 
 
 def test_close_ends_a_detached_collector(tmp_path, results):

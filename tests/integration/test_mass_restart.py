@@ -11,10 +11,10 @@ from pathlib import Path
 from emulated_cluster import EmulatedCluster
 
 WORKER_COUNT = 1000
-OUTPUT_COUNT = 100
+OUTPUT_COUNT = 30
 OUTPUT_BYTES = 1000
 # Past the TLS handshake and inside a Hello, which lists each of a task's outputs with more than 30 bytes.
-CUT_OFFSET_BYTES = 2000
+CUT_OFFSET_BYTES = 1000
 
 
 class CuttingProxy:

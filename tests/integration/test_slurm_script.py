@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -153,6 +154,24 @@ def test_worker_gets_the_storage_file(start_allocation, tmp_path, uses_option):
     worker = Path(f"/proc/{find_worker_id(allocation)}")
     expected = f"--storage\0{path}\0" if uses_option else f"HANDOFF_STORAGE={path}\0"
     assert expected in (worker / ("cmdline" if uses_option else "environ")).read_text()
+
+
+def test_cancelled_worker_is_killed_by_the_clock_on_a_busy_node(start_allocation, tmp_path):
+    """With KillWait=3, the script kills a hung worker after 20 sleeps or 2 s. Here each sleep takes at least 1 s."""
+    _, start = start_allocation
+    (tmp_path / "config").write_text("KillWait = 3 sec\nPreemptMode = OFF\n")
+    sleep_log = tmp_path / "sleep.log"
+    (tmp_path / "sleep").write_text(
+        f'#!/bin/sh\n[ "$1" = 0.1 ] && echo >> {sleep_log} && set 1\nexec {shutil.which("sleep")} "$@"\n'
+    )
+    (tmp_path / "sleep").chmod(0o755)
+    allocation, directory = start()
+    os.kill(find_worker_id(allocation), signal.SIGSTOP)
+    sleep_log.write_text("")
+    allocation.terminate()
+    assert allocation.wait(TIMEOUT_SECONDS) == 128 + signal.SIGKILL
+    assert len(sleep_log.read_text().splitlines()) <= 3
+    assert not directory.exists()
 
 
 def test_worker_options_override_the_allocation(start_allocation):

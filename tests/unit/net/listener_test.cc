@@ -14,7 +14,7 @@ bool wait_for_event(const FileDescriptor& socket, short event, TimeUs timeout_us
   return ::poll(&request, 1, timeout_us / kMillisecond) == 1;
 }
 
-FileDescriptor connect_without_tls(const EchoServer& server) {
+FileDescriptor connect_without_tls(const auto& server) {
   FileDescriptor socket =
       get_value(open_connecting_socket({asio::ip::address_v4::loopback(), server.get_address().port}));
   EXPECT_TRUE(wait_for_event(socket, POLLOUT, kTestTimeoutUs));
@@ -86,6 +86,40 @@ TEST(ListenerTest, EvictsNoPeerThatHasShownTheSecret) {
   EXPECT_EQ(exchange_frame(*server.connect(), "hello"), "hello");
   EXPECT_TRUE(is_closed_within(idle_socket, kTestTimeoutUs));
   EXPECT_FALSE(is_closed_within(slow_socket, 0));
+}
+
+TEST(ListenerTest, AnswersNoOverdueHandshakeDuringAnOverload) {
+  struct TestCase {
+    std::string_view name;
+    int peer_count;
+    TimeUs max_overloaded_wait_us;
+    int expected_answer_count;
+  };
+  const TestCase test_cases[] = {{"many overdue peers", 100, 0, 0},
+                                 {"few overdue peers", 10, 0, 10},
+                                 {"many recent peers", 100, 10 * kTestTimeoutUs, 100}};
+  for (const auto& [name, peer_count, max_overloaded_wait_us, expected_answer_count] : test_cases) {
+    SCOPED_TRACE(name);
+    const TlsContext tls("secret");
+    ByteQueue client_hello, input;
+    ASSERT_OK(TlsSession(tls, PeerRole::kWorker, false, &client_hello).process_input({}, input));
+    asio::io_context io_context;
+    const auto listener = get_value(
+        Listener::listen(io_context, tls, {"127.0.0.1", 0}, {},
+                         {.connection = kNoHandshakeTimeout, .max_overloaded_wait_us = max_overloaded_wait_us}));
+    std::vector<FileDescriptor> sockets;
+    for (int count = 0; count < peer_count; ++count) {
+      sockets.push_back(connect_without_tls(*listener));
+      ASSERT_OK(write_all(sockets.back().get(), client_hello.get_bytes()));
+    }
+    int answer_count = 0;
+    for (const FileDescriptor& socket : sockets) {
+      while (!wait_for_event(socket, POLLIN, 0)) io_context.run_one();
+      char byte = 0;
+      answer_count += ::recv(socket.get(), &byte, 1, 0) == 1 ? 1 : 0;
+    }
+    EXPECT_EQ(answer_count, expected_answer_count);
+  }
 }
 
 TEST(ListenerTest, HandshakeThreadsPassEachConnectionToTheListenersThread) {
