@@ -1,6 +1,7 @@
 #include "scheduler/core/booking.h"
 
 #include <absl/container/flat_hash_set.h>
+#include "base/populate.h"
 
 #include <cmath>
 #include <numeric>
@@ -90,11 +91,11 @@ void add_task(Job& job, TaskIndex task, int sign) {
   uint32_t last_rank = job.get_rank(task);
   for (const ObjectIndex output : job.get_outputs(task)) {
     if (is_bound) {
-      last_rank = std::max(last_rank, job.objects[output].release_rank);
+      last_rank = std::max(last_rank, job.booking.release_ranks[output]);
       continue;
     }
     const int64_t size = std::min(bytes, get_booked_size(job, task, output) * job.get_booked_copy_count(task));
-    add_release(job, job.objects[output].release_rank, sign * size);
+    add_release(job, job.booking.release_ranks[output], sign * size);
     bytes -= size;
   }
   add_release(job, last_rank, sign * bytes);
@@ -117,7 +118,7 @@ void add_object(Job& job, ObjectIndex object, int sign) {
   if (entry.booking == Booking::kNone) return;
   const TaskIndex producer = job.graph->get_producer(object);
   const int64_t bytes = sign * static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(producer);
-  if (entry.booking != Booking::kKept) add_release(job, entry.release_rank, bytes);
+  if (entry.booking != Booking::kKept) add_release(job, job.booking.release_ranks[object], bytes);
   if (entry.booking == Booking::kAwaitedUpload) return add_allocation(job, producer, bytes);
   add_held_bytes(job, producer, bytes);
   job.tasks[producer].stored_bytes += bytes;
@@ -186,6 +187,7 @@ void rebook_tasks(Job& job, int64_t row_count) {
 
 // What cannot be remade stays until no consumer can rerun.
 void derive_release_ranks(Job& job) {
+  resize_and_populate(job.booking.release_ranks, job.objects.size());
   std::vector<uint32_t> component_ends(job.components.size());
   for (const TaskIndex task : job.plan->task_order) component_ends[job.tasks[task].component] = job.get_rank(task);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
@@ -198,8 +200,10 @@ void derive_release_ranks(Job& job) {
             !job.can_recompute_outputs(task) && job.can_rerun(consumer) && !job.totals.mirrors_outputs();
         rank = std::max(rank, is_held ? component_ends[job.tasks[consumer].component] : job.get_rank(consumer));
       }
-      job.objects[output].release_rank = rank;
-      job.objects[output].booking = get_due_booking(job, output);
+      job.booking.release_ranks[output] = rank;
+      // The pages of released objects stay unwritten.
+      if (const Booking booking = get_due_booking(job, output); booking != job.objects[output].booking)
+        job.objects[output].booking = booking;
     }
   }
 }

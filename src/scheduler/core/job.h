@@ -12,6 +12,7 @@
 #include "job/job_graph.h"
 #include "plan/job_plan.h"
 #include "scheduler/core/effects.h"
+#include "scheduler/core/holder_list.h"
 #include "scheduler/core/journaled_job.h"
 #include "scheduler/core/prefix_peak_tree.h"
 #include "scheduler/core/storage_state.h"
@@ -45,20 +46,21 @@ struct Task {
 // kKept: an output of rerun=never that no task of its job needs. A takeover may, so it is not booked as released.
 enum class Booking : uint8_t { kNone, kAwaitedUpload, kStored, kKept };
 
+// A job has about ten objects per task, so this fills half a cache line. All bytes are zero once an object is released.
 struct Object {
-  absl::InlinedVector<WorkerIndex, 4> holders;  // Workers with a replica in any state, the durable ones first.
-  uint32_t durable_count = 0;
-  uint32_t reference_count = 0;  // Open consumers, plus one for an undelivered result.
-  uint32_t hold_count = 0;       // Consumers that may rerun, if Job::is_held_for_reruns.
-  uint32_t release_rank = 0;     // In the serial order, it is deleted after the task of this rank.
-  uint32_t present_count = 0;    // Complete replicas on workers that are not silent.
-  uint32_t silent_count = 0;     // The other complete replicas.
-  bool is_available = false;     // Consumers may be assigned.
+  HolderList holders;               // Workers with a replica in any state, the durable ones first.
+  uint32_t reference_count = 0;     // Open consumers, plus one for an undelivered result.
+  uint32_t hold_count = 0;          // Consumers that may rerun, if Job::is_held_for_reruns.
+  uint32_t present_count = 0;       // Complete replicas on workers that are not silent.
+  uint32_t silent_count : 24 = 0;   // The other complete replicas.
+  bool is_available = false;        // Consumers may be assigned.
+  uint32_t durable_count : 24 = 0;  // The first of `holders`.
   Booking booking = Booking::kNone;
 
   std::span<const WorkerIndex> get_durable_holders() const { return {holders.data(), durable_count}; }
   bool is_needed() const { return reference_count + hold_count > 0; }
 };
+static_assert(sizeof(Object) == 32);
 
 // Tasks that are connected through objects that can be recomputed. None of them reruns once `open_count` is zero.
 struct Component {
@@ -120,6 +122,8 @@ struct SizeSamples {
 // The disk space that the job holds, and how that would change if its open tasks ran in the serial order.
 struct DiskBooking {
   std::vector<SizeSamples> classes;
+  // By object. In the serial order, it is deleted after the task of this rank.
+  std::vector<uint32_t> release_ranks;
   PrefixPeakTree profile;  // At 2 * rank what that task allocates, and at 2 * rank + 1 what is released after it.
   int64_t held_bytes = 0;  // Needed objects, and the expected writes of assigned attempts.
   int64_t second_copy_bytes = 0;   // The part of `held_bytes` that protection adds.

@@ -20,7 +20,7 @@ void add_valid_object(const State& state, JobId id, ObjectIndex object, JobObjec
 // Admission books an object at its producer and at the rank of its release.
 void preload_booking(const Job& job, ObjectIndex object) {
   preload_task(job, job.graph->get_producer(object));
-  job.booking.profile.preload_index(2 * size_t{job.objects[object].release_rank} + 1);
+  job.booking.profile.preload_index(2 * size_t{job.booking.release_ranks[object]} + 1);
 }
 
 void preload_objects(const State& state, const JobObjects& objects) {

@@ -12,6 +12,7 @@ inline constexpr size_t kPreloadBatchSize = 32;
 inline void preload_object(const Job& job, ObjectIndex object) {
   preload_value(job.objects[object]);
   preload_value(job.get_object_row(object));
+  preload_value(job.booking.release_ranks[object]);
 }
 
 inline void preload_task(const Job& job, TaskIndex task) {

@@ -305,7 +305,7 @@ absl::btree_map<ObjectIndex, ObjectIndex> map_objects(const Job& job, const Job&
 // Lists the replicas under their new ids. Their holders repeat the handshake, whose Welcome renames them. So
 // a worker that is disconnected now, or a scheduler restart before the rename, needs no other code.
 void adopt_replicas(State& state, Job& job, ObjectIndex object, const Job& held_job, ObjectIndex held_object) {
-  for (const WorkerIndex index : absl::InlinedVector<WorkerIndex, 4>(held_job.objects[held_object].holders)) {
+  for (const WorkerIndex index : HolderList(held_job.objects[held_object].holders)) {
     WorkerEntry& worker = state.get_worker(index);
     if (!worker.has_present_replica(held_job.get_key(held_object))) continue;
     repeat_handshake(state, worker);

@@ -50,7 +50,7 @@ double count_disks(PolicyState& state, const JobState& job, std::span<const Task
       const ObjectIndex output =
           job.job.graph->get_first_output(task) + (task + sample * output_count / sample_count) % output_count;
       const double bytes = job.model.estimate_size(output) * output_count / sample_count;
-      releases.emplace(job.job.objects[output].release_rank, bytes);
+      releases.emplace(job.job.booking.release_ranks[output], bytes);
       stored_bytes += bytes;
     }
     peak_bytes = std::max(peak_bytes, stored_bytes);
