@@ -26,8 +26,22 @@ using Tuple = absl::InlinedVector<StringId, 4>;
 
 inline constexpr StringId kSeveralValues = kNoValue - 1;
 
+// These two are several times faster for a few values than the defaults, which call memcmp and hash bytes.
+struct TupleHash {
+  size_t operator()(const Tuple& tuple) const {
+    uint64_t hash = 0;
+    for (const StringId value : tuple) hash = (hash + value + 1) * 0x9e3779b97f4a7c15;
+    return absl::Hash<uint64_t>()(hash);
+  }
+};
+struct TupleEqual {
+  bool operator()(const Tuple& left, const Tuple& right) const {
+    return std::ranges::equal(left, right, std::equal_to());
+  }
+};
+
 template <typename Value>
-using TupleMap = absl::flat_hash_map<Tuple, Value>;
+using TupleMap = absl::flat_hash_map<Tuple, Value, TupleHash, TupleEqual>;
 
 // Returns values[position] for each of `positions`.
 inline Tuple select_values(std::span<const StringId> values, std::span<const uint32_t> positions) {

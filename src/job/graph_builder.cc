@@ -283,10 +283,10 @@ void GraphBuilder::reserve_inputs(uint64_t input_count) {
 void GraphBuilder::add_input(ObjectIndex object, AxisMask mask, bool is_optional, bool is_distinct_path) {
   if (is_current_input_[object] && !is_distinct_path) return;
   is_current_input_[object] = true;
-  data_.input_objects.push_back(object);
-  data_.input_masks.push_back(mask);
+  current_inputs_.objects.push_back(object);
+  current_inputs_.masks.push_back(mask);
   if (!is_optional) return;
-  data_.is_input_optional.resize(data_.input_objects.size());
+  data_.is_input_optional.resize(data_.input_objects.size() + current_inputs_.objects.size());
   data_.is_input_optional.back() = 1;
 }
 
@@ -295,16 +295,21 @@ void GraphBuilder::add_entry_match(ObjectIndex object) {
 }
 
 void GraphBuilder::finish_entry() {
+  if (data_.skip_condition_offsets.empty()) return;
   add_entry_match(kEndOfCondition);
   check_limit(data_.skip_conditions.size(), 2 * kMaxInputCount, "entries of \"inputs\" and their matches", {"inputs"});
 }
 
 void GraphBuilder::finish_inputs() {
   if (!data_.skip_condition_offsets.empty()) data_.skip_condition_offsets.push_back(data_.skip_conditions.size());
-  const auto inputs = std::span(data_.input_objects).subspan(data_.input_offsets.back());
-  check_limit(inputs.size(), kMaxInputsPerTask, "inputs of one task", {"inputs"});
+  auto& [objects, masks] = current_inputs_;
+  check_limit(objects.size(), kMaxInputsPerTask, "inputs of one task", {"inputs"});
+  data_.input_objects.insert(data_.input_objects.end(), objects.begin(), objects.end());
+  data_.input_masks.insert(data_.input_masks.end(), masks.begin(), masks.end());
   check_limit(data_.input_objects.size(), kMaxInputCount, "inputs", {"inputs"});
-  for (const ObjectIndex object : inputs) is_current_input_[object] = false;
+  for (const ObjectIndex object : objects) is_current_input_[object] = false;
+  objects.clear();
+  masks.clear();
   data_.input_offsets.push_back(data_.input_objects.size());
 }
 

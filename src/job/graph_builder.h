@@ -27,6 +27,11 @@ class GraphBuilder {
   // Views of its strings are invalidated by every non-const method.
   const GraphData& get_data() const { return data_; }
   void reserve_string_bytes(size_t size_bytes) { data_.string_bytes.reserve(size_bytes); }
+  // For that many tasks with a template each.
+  void reserve_tasks(size_t task_count) {
+    data_.tasks.reserve(task_count);
+    data_.templates.reserve(task_count);
+  }
   // Equal strings get equal ids.
   StringId intern_string(std::string_view text);
   std::optional<StringId> find_string(std::string_view text) const;
@@ -113,6 +118,11 @@ class GraphBuilder {
   absl::flat_hash_map<std::pair<uint32_t, StringId>, uint32_t> output_positions_;  // By output list and name.
   std::vector<ObjectIndex> first_outputs_ = {0};
   std::vector<bool> is_current_input_;  // By object.
+  // Other threads read `data_` meanwhile, so each input that was appended to it would invalidate their cache lines.
+  struct alignas(128) {
+    std::vector<ObjectIndex> objects;
+    std::vector<AxisMask> masks;
+  } current_inputs_;
   std::vector<File> files_;
   std::vector<std::string> warnings_;
   ExternalTable external_table_;

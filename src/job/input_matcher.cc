@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "job/input_scope.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
+#include "job/ordered_pipeline.h"
 
 namespace handoff {
 namespace {
@@ -83,12 +85,14 @@ class InputMatcher {
     }
     scope_ = find_input_scope(context.consumer, element, target_axes_, brackets, space);
     bound_axes_ = concatenate_axes(binding_axes, scope_.matched_axes);
-    placeholder_selection_.emplace(space, context.consumer.axes, placeholders_, context.consumer.filter);
+    placeholder_selection_ =
+        std::make_shared<Selection>(space, context.consumer.axes, placeholders_, context.consumer.filter);
     if (!is_file() && !producer.filter.empty()) apply_producer_filter();
-    producer_selection_.emplace(space, bound_axes_, target_axes_, scope_.filter, &declared_rows_);
+    producer_selection_ =
+        std::make_shared<Selection>(space, bound_axes_, target_axes_, scope_.filter, declared_rows_.get());
     for (const AxisId axis : binding_axes) {
       if (space.select_related(binding_axes, {axis})[0] == axis)
-        bound_rows_.emplace_back(space, space.select_related(bound_axes_, {axis}), scope_.filter);
+        bound_rows_->emplace_back(space, space.select_related(bound_axes_, {axis}), scope_.filter);
     }
     for (size_t index = 0; index < producer.axes.size(); ++index) {
       const AxisId axis = producer.axes[index];
@@ -98,6 +102,8 @@ class InputMatcher {
 
   const InputElement& get_element() const { return element_; }
   AxisMask get_mask() const { return mask_; }
+  // Whether matching adds strings to the builder.
+  bool has_bindings() const { return !bindings_.empty(); }
   bool is_file() const { return kind_ != ProducerKind::kTasks; }
   bool is_last_of_element() const { return kind_ != ProducerKind::kAnyFile || &producer_ == &section_->entries.back(); }
   std::string_view get_directory() const { return is_file() ? section_->name : producer_.name; }
@@ -144,6 +150,12 @@ class InputMatcher {
     });
   }
 
+  // Takes over what `copy` has seen in its calls of for_each_input. Requires !has_bindings().
+  void merge_findings(const InputMatcher& copy) {
+    has_found_output_ |= copy.has_found_output_;
+    if (missing_output_.empty()) missing_output_ = copy.missing_output_;
+  }
+
   // Rejects a binding value or an output name of an optional input that exists for no task. Call it after the last
   // for_each_input.
   void check_names_known() const {
@@ -176,6 +188,8 @@ class InputMatcher {
   }
 
  private:
+  using RowGroupList = std::vector<RowGroups>;
+
   // Returns, for each table of `axes`, the values of those axes in the rows that meet the producer's `where`.
   std::vector<RowGroups> group_declared_rows(const AxisList& axes) const {
     std::vector<RowGroups> groups;
@@ -190,16 +204,16 @@ class InputMatcher {
   void apply_producer_filter() {
     const bool has_placeholder = output_ && !output_->get_axes().empty();
     const PatternKind kind = has_placeholder ? classify_pattern(*output_, producer_) : PatternKind::kReference;
-    if (kind == PatternKind::kBoth) expected_rows_ = group_declared_rows(target_axes_);
+    if (kind == PatternKind::kBoth) *expected_rows_ = group_declared_rows(target_axes_);
     for (RowGroups& rows : group_declared_rows(kind == PatternKind::kDeclared ? target_axes_ : producer_.axes)) {
       const auto is_bound = [&](AxisId axis) { return contains_axis(bound_axes_, axis); };
-      (std::ranges::all_of(rows.get_key_axes(), is_bound) ? bound_rows_ : declared_rows_).push_back(std::move(rows));
+      (std::ranges::all_of(rows.get_key_axes(), is_bound) ? bound_rows_ : declared_rows_)->push_back(std::move(rows));
     }
   }
 
   uint64_t count_producers(const Assignment& assignment) const {
     const auto has_group = [&](const RowGroups& rows) { return rows.has_group(assignment); };
-    return std::ranges::all_of(bound_rows_, has_group) ? producer_selection_->count_matches(assignment) : 0;
+    return std::ranges::all_of(*bound_rows_, has_group) ? producer_selection_->count_matches(assignment) : 0;
   }
 
   // Sets and returns bound_assignment_, which is `assignment` with the values of the bindings.
@@ -332,7 +346,7 @@ class InputMatcher {
       function(producer, *object);
       return true;
     }
-    if (!std::ranges::all_of(expected_rows_, [&](const RowGroups& rows) { return rows.has_group(assignment); }))
+    if (!std::ranges::all_of(*expected_rows_, [&](const RowGroups& rows) { return rows.has_group(assignment); }))
       return false;
     if (!element_.is_optional || output_->get_axes().empty())
       reject_job("unknown input: {}", builder.describe_missing_output(producer, text_));
@@ -360,12 +374,15 @@ class InputMatcher {
   AxisList placeholders_;  // Of the bindings.
   InputScope scope_;
   AxisList bound_axes_;
-  std::optional<Selection> placeholder_selection_;
-  std::optional<Selection> producer_selection_;
+  // The copies of a matcher share the next five, which grow with the sheets and only change in the constructor.
+  std::shared_ptr<const Selection> placeholder_selection_;
+  std::shared_ptr<const Selection> producer_selection_;
   // These must have the bound values. A Selection does not look at a table in which all target axes are bound.
-  std::vector<RowGroups> bound_rows_;
-  std::vector<RowGroups> declared_rows_;  // The other tables in which the producer's `where` applies.
-  std::vector<RowGroups> expected_rows_;  // With PatternKind::kBoth, a name that these lack need not exist.
+  std::shared_ptr<RowGroupList> bound_rows_ = std::make_shared<RowGroupList>();
+  // The other tables in which the producer's `where` applies.
+  std::shared_ptr<RowGroupList> declared_rows_ = std::make_shared<RowGroupList>();
+  // With PatternKind::kBoth, a name that these lack need not exist.
+  std::shared_ptr<RowGroupList> expected_rows_ = std::make_shared<RowGroupList>();
   std::map<AxisId, RowGroups> rows_by_value_;
   std::map<std::pair<AxisId, AxisId>, bool> is_reference_by_columns_;
   std::map<AxisId, bool> has_known_value_;  // By the axis of a binding.
@@ -496,12 +513,136 @@ void check_conditions_used(const ExpandedArray& array, const std::vector<InputMa
   }
 }
 
+// Has GraphBuilder's methods for inputs, so that another thread can record their calls.
+class InputRecorder {
+ public:
+  void add_input(ObjectIndex object, AxisMask mask, bool is_optional, bool is_distinct_path) {
+    calls_.push_back({object, Method::kAddInput, mask, is_optional, is_distinct_path});
+  }
+  void add_entry_match(ObjectIndex object) { calls_.push_back({object, Method::kAddEntryMatch}); }
+  void finish_entry() { calls_.push_back({.method = Method::kFinishEntry}); }
+  void finish_inputs() { calls_.push_back({.method = Method::kFinishInputs}); }
+
+  void replay_calls(GraphBuilder* builder) const {
+    for (const auto& [object, method, mask, is_optional, is_distinct_path] : calls_) {
+      if (method == Method::kAddInput) builder->add_input(object, mask, is_optional, is_distinct_path);
+      if (method == Method::kAddEntryMatch) builder->add_entry_match(object);
+      if (method == Method::kFinishEntry) builder->finish_entry();
+      if (method == Method::kFinishInputs) builder->finish_inputs();
+    }
+  }
+
+ private:
+  enum class Method : uint8_t { kAddInput, kAddEntryMatch, kFinishEntry, kFinishInputs };
+
+  struct Call {
+    ObjectIndex object = 0;
+    Method method = Method::kAddInput;
+    AxisMask mask = 0;
+    bool is_optional = false;
+    bool is_distinct_path = false;
+  };
+
+  std::vector<Call> calls_;
+};
+
+void assign_axis_values(const MatchContext& context, TaskIndex task, Assignment* assignment) {
+  const auto values = context.builder.get_data().get_axis_values(task);
+  for (size_t index = 0; index < values.size(); ++index) (*assignment)[context.consumer.axes[index]] = values[index];
+}
+
+// All inputs of the tasks of one array. Each thread needs a copy of its own.
+struct ArrayMatcher {
+  const MatchContext& context;
+  std::vector<InputMatcher> matchers;
+  bool reads_input_list = false;
+  bool is_mixed = has_mixed_layouts(matchers);
+  std::vector<bool> has_matched = std::vector<bool>(matchers.size());
+
+  // Passes the inputs of the tasks from `first_task` to before `end_task` to a GraphBuilder or an InputRecorder.
+  template <typename Receiver>
+  void match_tasks(TaskIndex first_task, TaskIndex end_task, Receiver* receiver) {
+    Assignment assignment(context.space.get_axis_count());
+    for (TaskIndex task = first_task; task < end_task; ++task) {
+      assign_axis_values(context, task, &assignment);
+      match_task(task, &assignment, receiver);
+    }
+  }
+
+  template <typename Receiver>
+  void match_task(TaskIndex task, Assignment* assignment, Receiver* receiver) {
+    SandboxPaths paths(context.builder);
+    bool has_input = false;  // For the current element. `files/*` has one matcher per entry.
+    for (InputMatcher& matcher : matchers) {
+      const InputElement& element = matcher.get_element();
+      attribute_errors(element.key_path, [&] {
+        matcher.for_each_input(task, assignment, [&](TaskIndex producer, ObjectIndex object) {
+          has_input = has_matched[&matcher - matchers.data()] = true;
+          if (!reads_input_list) check_not_hidden(matcher, producer, object);
+          if (!element.is_optional) receiver->add_entry_match(object);
+          if (!is_mixed || paths.add_path(producer, object, matcher.get_mask()))
+            receiver->add_input(object, matcher.get_mask(), element.is_optional, is_mixed);
+        });
+      });
+      if (!matcher.is_last_of_element()) continue;
+      if (!element.is_optional) receiver->finish_entry();
+      if (std::exchange(has_input, false) || element.is_optional) continue;
+      reject_key(element.key_path,
+                 "task {} has an input that matches nothing: each file of {} has an empty cell in its rows; use "
+                 "\"optional_inputs\" or \"where\"",
+                 quote_text(context.builder.get_data().get_task_name(task)), quote_text(element.text));
+    }
+    paths.check_collisions();
+    receiver->finish_inputs();
+  }
+
+  // Like match_tasks for the builder, with one range of tasks between two `boundaries` per thread.
+  void match_in_parallel(const std::vector<TaskIndex>& boundaries) {
+    std::vector<ArrayMatcher> copies(kPipelineThreadCount, *this);
+    const auto record_range = [&](size_t index) {
+      InputRecorder recorder;
+      copies[index % copies.size()].match_tasks(boundaries[index], boundaries[index + 1], &recorder);
+      return recorder;
+    };
+    run_ordered_pipeline(boundaries.size() - 1, record_range,
+                         [&](const InputRecorder& recorder) { recorder.replay_calls(&context.builder); });
+    for (const ArrayMatcher& copy : copies) {
+      for (size_t index = 0; index < matchers.size(); ++index) {
+        matchers[index].merge_findings(copy.matchers[index]);
+        if (copy.has_matched[index]) has_matched[index] = true;
+      }
+    }
+  }
+};
+
+// Checks the limit of inputs, and returns the boundaries of ranges of the array's tasks with similar numbers of them.
+std::vector<TaskIndex> split_by_inputs(const MatchContext& context, std::vector<InputMatcher>& matchers) {
+  constexpr uint64_t kRangeInputCount = 1 << 16;
+  const TaskIndex end_task = context.consumer.first_task + context.consumer.task_count;
+  std::vector<TaskIndex> boundaries = {context.consumer.first_task};
+  Assignment assignment(context.space.get_axis_count());
+  uint64_t input_count = context.builder.get_data().input_objects.size();
+  uint64_t range_end_count = input_count + kRangeInputCount;
+  for (TaskIndex task = boundaries.front(); task < end_task; ++task) {
+    if (input_count >= range_end_count) {
+      boundaries.push_back(task);
+      range_end_count = input_count + kRangeInputCount;
+    }
+    assign_axis_values(context, task, &assignment);
+    for (InputMatcher& matcher : matchers) {
+      check_limit(input_count += matcher.count_inputs(assignment), kMaxInputCount, "or more inputs",
+                  matcher.get_element().key_path);
+    }
+  }
+  boundaries.push_back(end_task);
+  return boundaries;
+}
+
 }  // namespace
 
 void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const ExpandedArrays& arrays,
                       const AxisSpace& space, GraphBuilder* builder) {
   const MatchContext context{consumer, arrays, space, *builder};
-  const GraphData& data = builder->get_data();
   std::vector<InputMatcher> matchers;
   for (const bool is_optional : {false, true}) {
     const std::vector<std::string_view>& texts = is_optional ? keys->optional_inputs : keys->inputs;
@@ -511,53 +652,19 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
     }
   }
   check_conditions_used(consumer, matchers, space);
-  Assignment assignment(space.get_axis_count());
-  const auto for_each_task = [&](const auto& function) {
-    for (TaskIndex task = consumer.first_task; task < consumer.first_task + consumer.task_count; ++task) {
-      const auto values = data.get_axis_values(task);
-      for (size_t index = 0; index < values.size(); ++index) assignment[consumer.axes[index]] = values[index];
-      function(task);
-    }
-  };
-  uint64_t input_count = data.input_objects.size();
-  for_each_task([&](TaskIndex) {
-    for (InputMatcher& matcher : matchers) {
-      check_limit(input_count += matcher.count_inputs(assignment), kMaxInputCount, "or more inputs",
-                  matcher.get_element().key_path);
-    }
-  });
-  const bool is_mixed = has_mixed_layouts(matchers);
-  const bool reads_input_list = keys->command.arguments.find("HANDOFF_INPUTS") != std::string::npos;
-  std::vector<bool> has_matched(matchers.size());
-  for_each_task([&](TaskIndex task) {
-    SandboxPaths paths(*builder);
-    bool has_input = false;  // For the current element. `files/*` has one matcher per entry.
-    for (InputMatcher& matcher : matchers) {
-      const InputElement& element = matcher.get_element();
-      attribute_errors(element.key_path, [&] {
-        matcher.for_each_input(task, &assignment, [&](TaskIndex producer, ObjectIndex object) {
-          has_input = has_matched[&matcher - matchers.data()] = true;
-          if (!reads_input_list) check_not_hidden(matcher, producer, object);
-          if (!element.is_optional) builder->add_entry_match(object);
-          if (!is_mixed || paths.add_path(producer, object, matcher.get_mask()))
-            builder->add_input(object, matcher.get_mask(), element.is_optional, is_mixed);
-        });
-      });
-      if (!matcher.is_last_of_element()) continue;
-      if (!element.is_optional) builder->finish_entry();
-      if (std::exchange(has_input, false) || element.is_optional) continue;
-      reject_key(element.key_path,
-                 "task {} has an input that matches nothing: each file of {} has an empty cell in its rows; use "
-                 "\"optional_inputs\" or \"where\"",
-                 quote_text(data.get_task_name(task)), quote_text(element.text));
-    }
-    paths.check_collisions();
-    builder->finish_inputs();
-  });
-  for (size_t index = 0; index < matchers.size(); ++index) {
-    matchers[index].check_names_known();
-    if (has_matched[index] || matchers[index].is_file() || consumer.task_count == 0) continue;
-    const InputElement& element = matchers[index].get_element();
+  const std::vector<TaskIndex> boundaries = split_by_inputs(context, matchers);
+  ArrayMatcher array{context, std::move(matchers), keys->command.arguments.find("HANDOFF_INPUTS") != std::string::npos};
+  // The order in which bindings add their strings is part of the job's definition.
+  if (boundaries.size() > kPipelineThreadCount && std::ranges::none_of(array.matchers, &InputMatcher::has_bindings)) {
+    array.match_in_parallel(boundaries);
+  } else {
+    array.match_tasks(boundaries.front(), boundaries.back(), builder);
+  }
+  for (size_t index = 0; index < array.matchers.size(); ++index) {
+    const InputMatcher& matcher = array.matchers[index];
+    matcher.check_names_known();
+    if (array.has_matched[index] || matcher.is_file() || consumer.task_count == 0) continue;
+    const InputElement& element = matcher.get_element();
     keys->warnings.push_back(
         {fmt::format("optional input {} exists for no task", quote_text(element.text)), "", element.key_path});
   }

@@ -9,7 +9,7 @@
 #include "job/graph_builder.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
-#include "job/json_lines_parser.h"
+#include "job/json_lines_job.h"
 #include "job/local_files.h"
 #include "job/names.h"
 
@@ -65,15 +65,11 @@ CompiledJob build_plain_array(std::string_view ranges, const std::vector<std::st
 
 absl::StatusOr<CompiledJob> load_job_file(const std::string& path, const CompileOptions& options) {
   const std::string extension = absl::AsciiStrToLower(std::filesystem::path(path).extension().string());
-  const bool is_json_lines = extension == ".jsonl" || extension == ".ndjson" || extension == ".json";
-  absl::StatusOr<std::string> text = convert_errors([&] {
-    if (is_json_lines) check_line_lengths(path);
-    absl::StatusOr<std::string> bytes = read_limited_file(path, is_json_lines ? kMaxJsonLinesBytes : kMaxTomlBytes);
-    if (!bytes.ok()) reject_job("{}", get_message(bytes.status()));
-    return *std::move(bytes);
-  });
-  HANDOFF_RETURN_IF_ERROR(text.status());
-  return is_json_lines ? compile_json_lines(*std::move(text), options, path) : compile_toml(*text, options, path);
+  if (extension == ".jsonl" || extension == ".ndjson" || extension == ".json")
+    return convert_errors([&] { return compile_lines(LineReader::open_file(path), options); });
+  const absl::StatusOr<std::string> text = read_limited_file(path, kMaxTomlBytes);
+  if (!text.ok()) return absl::InvalidArgumentError(text.status().message());
+  return compile_toml(*text, options, path);
 }
 
 absl::StatusOr<CompiledJob> compile_plain_array(std::string_view ranges, const std::vector<std::string>& command,

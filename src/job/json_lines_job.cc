@@ -1,16 +1,20 @@
-// Compiles JSON Lines in two passes: the first adds the tasks, and the second resolves their inputs. Both do
-// most of their work on several threads, one chunk of lines at a time.
+// Compiles JSON Lines in two passes. The first adds the tasks and resolves the inputs that name an output of an earlier
+// line, after which it needs their text no more. The second resolves the others. Both do most of their work on several
+// threads, one chunk of lines at a time.
+#include "job/json_lines_job.h"
+
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <deque>
-#include <future>
 
+#include "base/parallel.h"
 #include "job/graph_builder.h"
 #include "job/job_error.h"
-#include "job/job_file.h"
+#include "job/job_limits.h"
 #include "job/json_lines_parser.h"
 #include "job/names.h"
+#include "job/ordered_pipeline.h"
 #include "job/toml_document.h"
 
 namespace handoff {
@@ -18,27 +22,23 @@ namespace {
 
 constexpr std::string_view kDefaultArrayName = "tasks";
 
-// Calls consume(produce(index)) for each index below `count`, in order. Only `produce` runs on other threads.
-template <typename Produce, typename Consume>
-void run_pipeline(size_t count, const Produce& produce, const Consume& consume) {
-  constexpr size_t kMaxThreadCount = 8;
-  const auto policy = count > 1 ? std::launch::async : std::launch::deferred;
-  std::deque<std::future<decltype(produce(0))>> pending;
-  for (size_t index = 0; index < count || !pending.empty(); pending.pop_front()) {
-    while (index < count && pending.size() < kMaxThreadCount) pending.push_back(std::async(policy, produce, index++));
-    consume(pending.front().get());
-  }
-}
+// Stands for an input that the second pass resolves.
+constexpr ObjectIndex kDeferredInput = UINT32_MAX;
+
+// Abseil's string_view is not the standard one here, and std::hash is several times slower.
+struct NameHash {
+  size_t operator()(std::string_view name) const { return absl::Hash<absl::string_view>()({name.data(), name.size()}); }
+};
 
 class JsonLinesCompiler {
  public:
-  JsonLinesCompiler(std::string text, const CompileOptions& options, const std::string& path)
-      : text_(std::move(text)), path_(path), builder_(path, options) {
+  JsonLinesCompiler(LineReader reader, const CompileOptions& options)
+      : reader_(std::move(reader)), path_(reader_.get_path()), builder_(path_, options) {
     for (const std::string& assignment : options.overrides) overrides_.push_back(parse_override(assignment));
   }
 
   CompiledJob compile_job() && {
-    builder_.reserve_string_bytes(text_.size() / 2);
+    builder_.reserve_string_bytes(reader_.get_expected_bytes() / 2);
     locate_errors([&](const KeyPath& key_path) { return locate_task(path_, line_, task_name_, key_path.key); },
                   [&] {
                     parse_lines();
@@ -46,9 +46,12 @@ class JsonLinesCompiler {
                     check_nested_names();
                     resolve_inputs();
                   });
-    task_indexes_ = {};
-    std::string().swap(text_);
-    return std::move(builder_).finish_graph([&](TaskIndex task) { return format_location(path_, tasks_[task].line); });
+    std::vector<uint32_t> lines(tasks_.size());
+    std::ranges::transform(tasks_, lines.begin(), &Task::line);
+    std::exchange(task_indexes_, {});
+    std::exchange(tasks_, {});
+    chunks_.clear();
+    return std::move(builder_).finish_graph([&](TaskIndex task) { return format_location(path_, lines[task]); });
   }
 
  private:
@@ -59,10 +62,13 @@ class JsonLinesCompiler {
     uint32_t optional_input_count;
   };
 
-  struct ChunkInputs {
+  // What the first pass keeps of a chunk.
+  struct Chunk {
     TaskIndex first_task;
     size_t task_count;
-    std::vector<const char*> names;  // Of all its tasks, in order.
+    std::string task_names;           // Concatenated.
+    std::vector<ObjectIndex> inputs;  // One per entry of `inputs` and `optional_inputs` of all its tasks, in order.
+    std::string deferred_names;       // A list with the entry of each kDeferredInput.
   };
 
   struct ObjectRange {
@@ -88,8 +94,9 @@ class JsonLinesCompiler {
   }
 
   void parse_lines() {
-    const std::vector<TextChunk> chunks = split_into_chunks(&text_);
-    const auto add_chunk = [&](ParsedChunk chunk) {
+    const auto add_chunk = [&](ParsedChunk parsed) {
+      // An error may refer to the text after this call has ended.
+      ParsedChunk& chunk = unresolved_chunks_.emplace_back(std::move(parsed));
       for (auto& [line, document] : chunk.job_lines) {
         set_location(line);
         if (job_line_ != 0)
@@ -99,11 +106,12 @@ class JsonLinesCompiler {
       }
       for (const JobError& warning : chunk.warnings) builder_.add_warning(warning.location, warning.message);
       input_count_ += chunk.inputs.size();
-      chunk_inputs_.push_back({static_cast<TaskIndex>(tasks_.size()), chunk.tasks.size(), std::move(chunk.inputs)});
-      for (const TaskLine& task : chunk.tasks) add_task(task);
+      add_tasks(chunk);
+      if (unresolved_chunks_.size() == kPipelineThreadCount) resolve_known_inputs();
     };
-    run_pipeline(
-        chunks.size(), [&](size_t index) { return parse_chunk(chunks[index], path_); }, add_chunk);
+    run_ordered_pipeline([&] { return reader_.read_chunk(); },
+                         [&](TextChunk chunk) { return parse_chunk(std::move(chunk), path_); }, add_chunk);
+    resolve_known_inputs();
     if (job_line_ == 0) set_job_keys(rapidjson::Document(rapidjson::kObjectType));
   }
 
@@ -112,6 +120,38 @@ class JsonLinesCompiler {
     for (const toml::table& override_table : overrides_) apply_override(override_table, &job_document_);
     job_keys_ = parse_job_keys(job_document_, JobFormat::kJsonLines);
     builder_.set_job_keys(job_keys_, JobFormat::kJsonLines);
+  }
+
+  void add_tasks(ParsedChunk& parsed) {
+    // A vector that grows by doubling would copy the templates, and hold them twice for a moment.
+    if (chunks_.empty() && !parsed.tasks.empty()) {
+      const uint64_t chunk_count = reader_.get_expected_bytes() / parsed.text.size();
+      builder_.reserve_tasks(std::min<uint64_t>(2 * chunk_count * parsed.tasks.size(), kMaxTaskCount));
+    }
+    Chunk& chunk = chunks_.emplace_back(Chunk{static_cast<TaskIndex>(tasks_.size()), parsed.tasks.size()});
+    for (const TaskLine& task : parsed.tasks) chunk.task_names += task.name;
+    std::string_view names = chunk.task_names;
+    for (TaskLine& task : parsed.tasks) {
+      task.name = names.substr(0, task.name.size());
+      names.remove_prefix(task.name.size());
+      add_task(task);
+    }
+  }
+
+  // Fills the inputs of the last chunks, and frees their text.
+  void resolve_known_inputs() {
+    run_in_parallel(unresolved_chunks_.size(), kPipelineThreadCount, [&](size_t index) {
+      ParsedChunk parsed = std::move(unresolved_chunks_[index]);
+      Chunk& chunk = chunks_[chunks_.size() - unresolved_chunks_.size() + index];
+      chunk.inputs.reserve(parsed.inputs.size());
+      for (const std::string_view name : parsed.inputs) {
+        const ObjectRange range = resolve_input(name);
+        chunk.inputs.push_back(range.count == 1 ? range.first : kDeferredInput);
+        if (range.count != 1) append_element(name, &chunk.deferred_names);
+      }
+      if (!parsed.job_lines.empty()) job_text_ = std::move(parsed.text);
+    });
+    unresolved_chunks_.clear();
   }
 
   void add_task(const TaskLine& task) {
@@ -210,22 +250,27 @@ class JsonLinesCompiler {
         builder_.finish_inputs();
       }
     };
-    run_pipeline(
-        chunk_inputs_.size(), [&](size_t index) { return resolve_chunk(std::move(chunk_inputs_[index])); }, add_inputs);
+    run_ordered_pipeline(
+        chunks_.size(), [&](size_t index) { return resolve_chunk(chunks_[index]); }, add_inputs);
   }
 
   // Runs on other threads, and reads nothing that adding inputs writes.
-  ResolvedInputs resolve_chunk(ChunkInputs chunk) const {
+  ResolvedInputs resolve_chunk(Chunk& chunk) const {
     ResolvedInputs inputs;
-    inputs.ranges.reserve(chunk.names.size());
-    auto name = chunk.names.begin();
+    const std::vector<ObjectIndex> objects = std::move(chunk.inputs);
+    const std::string deferred_names = std::move(chunk.deferred_names);
+    inputs.ranges.reserve(objects.size());
+    std::string_view names = deferred_names;
     for (const Task& task : std::span(tasks_).subspan(chunk.first_task, chunk.task_count)) {
-      for (uint32_t index = 0; index < task.input_count; ++index, ++name) {
+      for (uint32_t index = 0; index < task.input_count; ++index) {
         const bool is_optional = index >= task.input_count - task.optional_input_count;
         const std::string_view key = is_optional ? "optional_inputs" : "inputs";
-        if (!resolve_input(*name, &inputs.ranges)) {
+        const ObjectIndex object = objects[inputs.ranges.size()];
+        const std::string_view name = object == kDeferredInput ? take_element(&names) : "";
+        inputs.ranges.push_back(object == kDeferredInput ? resolve_input(name) : ObjectRange{object, 1});
+        if (inputs.ranges.back().count == 0) {
           locate_errors([&](const KeyPath&) { return locate_task(path_, task.line, task.name, key); },
-                        [&] { reject_input(*name); });
+                        [&] { reject_input(name); });
         }
         inputs.ranges.back().is_optional = is_optional;
       }
@@ -235,14 +280,12 @@ class JsonLinesCompiler {
   }
 
   // Both task names and output names may contain slashes; check_nested_names leaves at most one reading.
-  bool resolve_input(std::string_view input, std::vector<ObjectRange>* ranges) const {
+  ObjectRange resolve_input(std::string_view input) const {
     for (size_t slash = input.size(); slash > 0 && (slash = input.rfind('/', slash - 1)) != input.npos;) {
       const ObjectRange range = find_objects(input.substr(0, slash), input.substr(slash + 1));
-      if (range.count == 0) continue;
-      ranges->push_back(range);
-      return true;
+      if (range.count > 0) return range;
     }
-    return false;
+    return {};
   }
 
   ObjectRange find_objects(std::string_view producer, std::string_view output) const {
@@ -284,19 +327,21 @@ class JsonLinesCompiler {
                suggester.format_suggestion());
   }
 
-  std::string text_;
+  LineReader reader_;
   const std::string& path_;
   GraphBuilder builder_;
   uint32_t line_ = 0;  // The line that errors refer to, and its task.
   std::string_view task_name_;
   uint32_t job_line_ = 0;
   std::vector<toml::table> overrides_;
+  std::vector<char> job_text_;  // The strings of `job_document_` refer to it.
   rapidjson::Document job_document_;
   JobKeys job_keys_;
   std::vector<Task> tasks_;
-  std::vector<ChunkInputs> chunk_inputs_;
+  std::deque<Chunk> chunks_;
+  std::vector<ParsedChunk> unresolved_chunks_;  // Those of the last elements of `chunks_`.
   uint64_t input_count_ = 0;
-  absl::flat_hash_map<std::string_view, TaskIndex> task_indexes_;
+  absl::flat_hash_map<std::string_view, TaskIndex, NameHash> task_indexes_;
   FileSection files_;
   FileSection external_;
   // By the two output counts and keep_logs, then by TaskLine::output_names.
@@ -305,9 +350,19 @@ class JsonLinesCompiler {
 
 }  // namespace
 
+CompiledJob compile_lines(LineReader reader, const CompileOptions& options) {
+  return JsonLinesCompiler(std::move(reader), options).compile_job();
+}
+
 absl::StatusOr<CompiledJob> compile_json_lines(std::string text, const CompileOptions& options,
                                                const std::string& path) {
-  return convert_errors([&] { return JsonLinesCompiler(std::move(text), options, path).compile_job(); });
+  size_t offset = 0;
+  const auto read_bytes = [&](std::span<char> buffer) {
+    const size_t count = text.copy(buffer.data(), buffer.size(), offset);
+    offset += count;
+    return count;
+  };
+  return convert_errors([&] { return compile_lines({path, text.size(), read_bytes}, options); });
 }
 
 }  // namespace handoff

@@ -3,10 +3,7 @@
 #include <rapidjson/error/en.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 
-#include "base/units.h"
 #include "job/graph_builder.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
@@ -15,13 +12,7 @@
 namespace handoff {
 namespace {
 
-constexpr size_t kChunkBytes = 1 << 20;
 constexpr size_t kDocumentBufferBytes = 64 << 10;
-
-void check_line_length(uint64_t size_bytes) {
-  if (size_bytes > kMaxJsonLineBytes)
-    reject_job("the line exceeds the limit of {}; write one task per line", format_size(kMaxJsonLineBytes));
-}
 
 // RapidJSON refuses an unpaired high surrogate, but encodes a low one as three bytes that the writer never meant.
 void check_surrogates(std::string_view json) {
@@ -105,31 +96,7 @@ std::string locate_task(const std::string& path, uint32_t line, std::string_view
                      key.empty() ? "" : ", key ", key.empty() ? "" : quote_text(key));
 }
 
-void check_line_lengths(const std::string& path) {
-  std::error_code error;
-  const uint64_t file_bytes = std::filesystem::file_size(path, error);
-  if (error || file_bytes <= kMaxJsonLineBytes || file_bytes > kMaxJsonLinesBytes) return;
-  std::ifstream file(path, std::ios::binary);
-  uint32_t line = 1;
-  locate_errors([&](const KeyPath&) { return format_location(path, line); },
-                [&] {
-                  for (; file.ignore(kMaxJsonLineBytes + 2, '\n').good(); ++line) check_line_length(file.gcount() - 1);
-                });
-}
-
-std::vector<TextChunk> split_into_chunks(std::string* text) {
-  std::vector<TextChunk> chunks;
-  uint32_t line = 1;
-  for (size_t start = 0, end = 0; start < text->size(); start = end) {
-    const uint32_t first_line = line;
-    for (; end < text->size() && end - start < kChunkBytes; ++line)
-      end = std::min(text->find('\n', end), text->size() - 1) + 1;
-    chunks.push_back({std::span(*text).subspan(start, end - start), first_line});
-  }
-  return chunks;
-}
-
-ParsedChunk parse_chunk(const TextChunk& chunk, const std::string& path) {
+ParsedChunk parse_chunk(TextChunk chunk, const std::string& path) {
   std::vector<char> buffer(kDocumentBufferBytes);
   rapidjson::MemoryPoolAllocator<> allocator(buffer.data(), buffer.size());
   rapidjson::Document document(&allocator);
@@ -143,7 +110,7 @@ ParsedChunk parse_chunk(const TextChunk& chunk, const std::string& path) {
     for (size_t start = 0, end = 0; start < text.size(); start = end + 1, ++line) {
       end = std::min(text.find('\n', start), text.size());
       task_name = {};
-      if (!parse_line(chunk.text.subspan(start, end - start), &document)) continue;
+      if (!parse_line(std::span(chunk.text).subspan(start, end - start), &document)) continue;
       if (is_job_line(document)) {
         parse_job_keys(document, JobFormat::kJsonLines);  // Limits the nesting, over which CopyFrom recurses.
         rapidjson::Document& copy = parsed.job_lines.emplace_back(line, rapidjson::Document()).second;
@@ -158,7 +125,7 @@ ParsedChunk parse_chunk(const TextChunk& chunk, const std::string& path) {
         parsed.warnings.push_back({std::move(warning.message), get_location(warning.key_path)});
     }
   });
-  parsed.inputs.shrink_to_fit();
+  parsed.text = std::move(chunk.text);
   return parsed;
 }
 

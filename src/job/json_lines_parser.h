@@ -3,21 +3,15 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "job/job_keys.h"
+#include "job/line_reader.h"
 
 namespace handoff {
-
-// Whole lines, each followed by a newline or by the NUL byte that ends the text.
-struct TextChunk {
-  std::span<char> text;
-  uint32_t first_line = 1;
-};
 
 struct TaskLine {
   uint32_t line = 0;
@@ -33,6 +27,7 @@ struct TaskLine {
 };
 
 struct ParsedChunk {
+  std::vector<char> text;  // The views and pointers of the other members refer to it.
   std::vector<TaskLine> tasks;
   std::vector<const char*> inputs;                                  // Of all its tasks, in order.
   std::vector<std::pair<uint32_t, rapidjson::Document>> job_lines;  // With their line numbers.
@@ -43,12 +38,7 @@ struct ParsedChunk {
 // be empty.
 std::string locate_task(const std::string& path, uint32_t line, std::string_view task_name, std::string_view key);
 
-// Rejects a regular file with a line of more than kMaxJsonLineBytes, without holding that line in memory.
-void check_line_lengths(const std::string& path);
-
-std::vector<TextChunk> split_into_chunks(std::string* text);
-
-// Decodes strings in place, so the result refers to the chunk's text. Throws JobError.
-ParsedChunk parse_chunk(const TextChunk& chunk, const std::string& path);
+// Decodes strings in place. Throws JobError.
+ParsedChunk parse_chunk(TextChunk chunk, const std::string& path);
 
 }  // namespace handoff

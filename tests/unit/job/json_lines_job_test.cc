@@ -166,6 +166,31 @@ TEST_F(JsonLinesJobTest, CompilesLongChainThatSpansManyChunks) {
   EXPECT_THAT(get_error("job.jsonl", text + "\n{\n" + text), testing::StartsWith("job.jsonl:100002: invalid JSON"));
 }
 
+TEST_F(JsonLinesJobTest, KeepsOrderOfEarlierAndLaterInputsAcrossChunks) {
+  constexpr int kTaskCount = 12'000;
+  write_text("reference", "text");
+  // The lines have 1 kB, so the text of the first ones is freed before the last ones are read.
+  std::string text = R"({"name":"named","files":{"ref":"reference"}})"
+                     "\n"
+                     R"({"name":"t0","command":"x","outputs":["o","p"]})";
+  for (int task = 1; task < kTaskCount; ++task) {
+    text += fmt::format(
+        "\n"
+        R"({{"name":"t{}","command":"{}","outputs":["o","p"],"inputs":["last/o","t{}/p","files/ref","t0/*"],)"
+        R"("optional_inputs":"t{}/o"}})",
+        task, std::string(1000, 'x'), task - 1, task / 2);
+    if (task == 7) text.append(3'000'000, ' ');
+  }
+  load_job("job.jsonl", text + "\n" + R"({"name":"last","command":"x","outputs":"o"})");
+  EXPECT_EQ(graph_->get_name(), "named");
+  for (int task = 2; task < kTaskCount; task += 97) {
+    ASSERT_THAT(get_input_names(*graph_, task), ElementsAre("last/o", fmt::format("t{}/p", task - 1), "files/ref",
+                                                            "t0/o", "t0/p", fmt::format("t{}/o", task / 2)));
+    ASSERT_FALSE(graph_->is_optional_input(task, graph_->get_inputs(task)[4]));
+    ASSERT_TRUE(graph_->is_optional_input(task, graph_->get_inputs(task)[5]));
+  }
+}
+
 TEST_F(JobTest, PlainArrayHasOneTaskPerIndex) {
   const CompiledJob job = get_value(compile_plain_array("20,1-7:3", {"/bin/echo", "$x"}, {.priority = 4}));
   graph_ = get_value(JobGraph::parse(job.graph->serialize()));
