@@ -12,6 +12,7 @@
 #include "base/file_time.h"
 #include "base/parallel.h"
 #include "client/check_recorder.h"
+#include "client/metadata_calls.h"
 #include "client/result_check.h"
 #include "client/result_directory.h"
 #include "client/work_queue.h"
@@ -150,16 +151,18 @@ class Collector {
     DataClient data_client(client_.get_tls());
     while (!stop.stop_requested()) {
       const auto locations = downloads_.pop_items(stop, kMaxDownloadBatch, kDownloadThreadCount);
-      std::vector<ObjectDownload> downloads;
-      downloads.reserve(locations.size());
-      for (const pb::ObjectLocation& location : locations) {
-        const absl::StatusOr<std::filesystem::path> staging = directory_.prepare_staging_directory(location.path());
-        if (!staging.ok()) return stop_with_error(staging.status());
-        downloads.push_back({from_proto(location.id()),
-                             from_proto(location.content()),
-                             {location.addresses().begin(), location.addresses().end()},
-                             *staging / fmt::to_string(location.id().object())});
-      }
+      std::vector<ObjectDownload> downloads(locations.size());
+      const absl::Status staging_status = run_metadata_calls(locations.size(), [&](size_t index) {
+        const pb::ObjectLocation& location = locations[index];
+        HANDOFF_ASSIGN_OR_RETURN(const std::filesystem::path staging,
+                                 directory_.prepare_staging_directory(location.path()));
+        downloads[index] = {from_proto(location.id()),
+                            from_proto(location.content()),
+                            {location.addresses().begin(), location.addresses().end()},
+                            staging / fmt::to_string(location.id().object())};
+        return absl::OkStatus();
+      });
+      if (!staging_status.ok()) return stop_with_error(staging_status);
       data_client.download_objects(downloads, [&](size_t index, const absl::Status& status) {
         if (!status.ok()) return handle_download_failure(locations[index], status);
         installs_.push_items({{locations[index], downloads[index].path}});
@@ -199,9 +202,12 @@ class Collector {
   absl::StatusOr<std::vector<StagedResult>> stage_results(const std::vector<Download>& downloads) {
     std::vector<StagedResult> results;
     std::vector<size_t> directory_indexes;
-    for (const auto& [location, staged_path] : downloads) {
+    run_in_parallel(downloads.size(), count_metadata_threads(downloads.size()), [&](size_t index) {
+      const auto& [location, staged_path] = downloads[index];
       if (!location.content().is_absent())
         set_modification_time(staged_path.c_str(), location.content().modified_at_ns());
+    });
+    for (const auto& [location, staged_path] : downloads) {
       if (location.content().is_directory()) directory_indexes.push_back(results.size());
       results.push_back({staged_path,
                          location.path(),

@@ -7,9 +7,6 @@
 
 namespace handoff {
 
-// Concurrent calls of stat hide the latency of a network file system.
-inline constexpr size_t kStatThreadCount = 8;
-
 struct ResultStamp {
   uint64_t stamp = 0;  // Changes whenever the bytes do. 0: unknown, so only a checksum can tell.
   int64_t modified_at_ns = 0;

@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "base/parallel.h"
+#include "client/metadata_calls.h"
 
 namespace handoff {
 namespace {
@@ -31,16 +32,27 @@ absl::Status sync_paths(const std::vector<fs::path>& paths) {
 }
 
 absl::Status sync_trees(std::vector<fs::path> paths) {
-  for (size_t index = 0; index < paths.size(); ++index) {
-    const fs::path path = paths[index];
-    std::error_code error;
-    const fs::file_status status = fs::symlink_status(path, error);
-    if (error) return make_errno_status(error.value(), path.string());
+  for (size_t start = 0; start < paths.size();) {
+    // The entries of one depth.
+    const size_t end = paths.size();
+    std::vector<std::vector<std::string>> names(end - start);
+    std::atomic<size_t> link_index = SIZE_MAX;
+    HANDOFF_RETURN_IF_ERROR(run_metadata_calls(names.size(), [&](size_t index) {
+      const fs::path& path = paths[start + index];
+      std::error_code error;
+      const fs::file_status status = fs::symlink_status(path, error);
+      if (error) return make_errno_status(error.value(), path.string());
+      if (fs::is_symlink(status)) link_index = start + index;
+      if (!fs::is_directory(status)) return absl::OkStatus();
+      HANDOFF_ASSIGN_OR_RETURN(names[index], list_directory(path));
+      return absl::OkStatus();
+    }));
     // A symbolic link cannot be opened for an fsync.
-    if (fs::is_symlink(status)) return sync_file_system(path.parent_path());
-    if (!fs::is_directory(status)) continue;
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(path));
-    for (const std::string& name : names) paths.push_back(path / name);
+    if (link_index != SIZE_MAX) return sync_file_system(paths[link_index].parent_path());
+    for (const std::vector<std::string>& directory_names : names) {
+      for (const std::string& name : directory_names) paths.push_back(paths[start] / name);
+      ++start;
+    }
   }
   return sync_paths(paths);
 }

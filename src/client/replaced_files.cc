@@ -62,6 +62,7 @@ absl::Status ReplacedFiles::move_aside(const std::string& path) {
   HANDOFF_RETURN_IF_ERROR(make_directories((root / backup).parent_path()));
   if (std::rename(source.c_str(), (root / backup).c_str()) != 0)
     return make_errno_status(errno, fmt::format("cannot move {} to {}", source.string(), (root / backup).string()));
+  const std::lock_guard lock(mutex_);
   changed_directories_.insert({root.parent_path(), root, source.parent_path()});
   while (backup.has_parent_path()) changed_directories_.insert(root / (backup = backup.parent_path()));
   return absl::OkStatus();
@@ -70,13 +71,18 @@ absl::Status ReplacedFiles::move_aside(const std::string& path) {
 absl::Status ReplacedFiles::remove_entry(const std::string& path) {
   const fs::path target = directory_ / path;
   if (!has_entry(target)) return absl::OkStatus();
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(target));
+  const std::lock_guard lock(mutex_);
   changed_directories_.insert(target.parent_path());
-  return remove_recursively(target);
+  return absl::OkStatus();
 }
 
 absl::Status ReplacedFiles::sync_renames() {
-  const std::set<fs::path> directories = std::exchange(changed_directories_, {});
-  return sync_paths({directories.begin(), directories.end()});
+  // A concurrent call must not return before this sync has succeeded, because it may cover that caller's rename.
+  const std::lock_guard lock(mutex_);
+  HANDOFF_RETURN_IF_ERROR(sync_paths({changed_directories_.begin(), changed_directories_.end()}));
+  changed_directories_.clear();
+  return absl::OkStatus();
 }
 
 }  // namespace handoff

@@ -14,7 +14,8 @@
 
 namespace handoff {
 
-// For one batch of deliveries. Paths are relative to the results directory.
+// For one batch of deliveries. Paths are relative to the results directory. Calls for different paths may be
+// concurrent, except that each allow_discard precedes the other calls.
 class ReplacedFiles {
  public:
   // `token` is that of the delivering job.
@@ -22,7 +23,7 @@ class ReplacedFiles {
       : directory_(std::move(results_directory)), token_(token) {}
 
   // Lets the delivery discard what is at `path` if that has one of `contents` and stays unchanged. Reads it unless its
-  // type or size shows a difference. Calls for different paths may be concurrent.
+  // type or size shows a difference.
   void allow_discard(const std::string& path, std::span<const ObjectContent> contents);
 
   // Renames what is at `path` to .handoff/replaced/TOKEN/PATH, unless it may be discarded. If that path is taken, TOKEN
@@ -36,7 +37,7 @@ class ReplacedFiles {
  private:
   const std::filesystem::path directory_;
   const uint64_t token_;
-  std::mutex mutex_;                                               // Guards `discardable_stamps_` in allow_discard.
+  std::mutex mutex_;                                               // Guards the writes of the next two.
   absl::flat_hash_map<std::string, uint64_t> discardable_stamps_;  // From before the file was read.
   std::set<std::filesystem::path> changed_directories_;
 };

@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "client/file_version.h"
+#include "client/metadata_calls.h"
 #include "client/path_sync.h"
 #include "client/result_overlap.h"
 #include "protocol/result_hash.h"
@@ -22,7 +23,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStagingPrefix = "partial-";
-constexpr size_t kHashThreadCount = 8;
 
 absl::Status remove_stale_staging_directories(const fs::path& metadata_directory) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(metadata_directory));
@@ -183,7 +183,7 @@ absl::Status ResultDirectory::rename_result(const StagedResult& result) const {
 // The bytes that a delivery brings are not lost, and a rerun makes the job's own earlier delivery obsolete.
 void ResultDirectory::find_discardable_files(std::span<const StagedResult> results,
                                              ReplacedFiles* replaced_files) const {
-  run_in_parallel(results.size(), kHashThreadCount, [&](size_t index) {
+  run_in_parallel(results.size(), count_metadata_threads(results.size()), [&](size_t index) {
     const StagedResult& result = results[index];
     if (result.record.content.is_absent) return;
     std::vector<ObjectContent> contents = {result.record.content};
@@ -195,7 +195,7 @@ void ResultDirectory::find_discardable_files(std::span<const StagedResult> resul
 }
 
 absl::Status ResultDirectory::replace_targets(std::span<const StagedResult> results,
-                                              const std::set<fs::path>& target_directories,
+                                              const std::vector<fs::path>& target_directories,
                                               ReplacedFiles* replaced_files) {
   const auto move_aside = [&](const StagedResult& result) {
     if (!discards_replaced_) return replaced_files->move_aside(result.path);
@@ -203,38 +203,45 @@ absl::Status ResultDirectory::replace_targets(std::span<const StagedResult> resu
   };
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
   if (!claim_.is_held()) return describe_lost_claim(directory_, job_.job);
-  for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
-  for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(move_aside(result));
+  HANDOFF_RETURN_IF_ERROR(
+      run_metadata_calls(results.size(), [&](size_t index) { return check_target(results[index]); }));
+  HANDOFF_RETURN_IF_ERROR(run_metadata_calls(results.size(), [&](size_t index) { return move_aside(results[index]); }));
   HANDOFF_RETURN_IF_ERROR(replaced_files->sync_renames());
   // The records come first, so that after a crash the job still owns every file that it has renamed.
   HANDOFF_RETURN_IF_ERROR(append_records(results));
-  for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  HANDOFF_RETURN_IF_ERROR(run_metadata_calls(
+      target_directories.size(), [&](size_t index) { return make_directories(target_directories[index]); }));
+  std::mutex mutex;
   std::vector<uint64_t> versions;
-  for (const StagedResult& result : results) {
-    if (result.record.content.is_absent) continue;
+  HANDOFF_RETURN_IF_ERROR(run_metadata_calls(results.size(), [&](size_t index) {
+    const StagedResult& result = results[index];
+    if (result.record.content.is_absent) return absl::OkStatus();
     const std::optional<FileVersion> staged = read_file_version(result.staged_path);
     // Another program may have written to the path during the syncs.
     HANDOFF_RETURN_IF_ERROR(move_aside(result));
     HANDOFF_RETURN_IF_ERROR(replaced_files->sync_renames());
     HANDOFF_RETURN_IF_ERROR(rename_result(result));
     const std::optional<FileVersion> installed = read_file_version(directory_ / result.path);
+    const std::lock_guard lock(mutex);
     if (staged && installed && staged->write_stamp == installed->write_stamp)
       versions.push_back(hash_version(installed->stamp, result.record.content));
-  }
+    return absl::OkStatus();
+  }));
   // A version that a crash loses only costs one read of its result.
   return append_to_manifest(directory_, format_versions_line(std::move(versions)), /*is_durable=*/false);
 }
 
 absl::Status ResultDirectory::install_results(std::span<const StagedResult> results) {
   std::vector<fs::path> staged_paths;
-  std::set<fs::path> target_directories = {directory_};
+  std::set<fs::path> distinct_directories = {directory_};
   for (const StagedResult& result : results) {
     if (result.record.content.is_absent) continue;
     staged_paths.push_back(result.staged_path);
     for (fs::path path = fs::path(result.path).parent_path(); path.has_relative_path(); path = path.parent_path()) {
-      target_directories.insert(directory_ / path);
+      distinct_directories.insert(directory_ / path);
     }
   }
+  const std::vector<fs::path> target_directories(distinct_directories.begin(), distinct_directories.end());
   HANDOFF_RETURN_IF_ERROR(sync_trees(std::move(staged_paths)));
   ReplacedFiles replaced_files(directory_, job_.token);
   if (!discards_replaced_) find_discardable_files(results, &replaced_files);
@@ -242,7 +249,7 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
     HANDOFF_RETURN_IF_ERROR(replace_targets(results, target_directories, &replaced_files));
   }
-  return sync_paths({target_directories.begin(), target_directories.end()});
+  return sync_paths(target_directories);
 }
 
 absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fingerprints) {

@@ -87,7 +87,7 @@ class ResultDirectory {
   absl::Status check_target(const StagedResult& result) const;
   absl::Status rename_result(const StagedResult& result) const;
   absl::Status replace_targets(std::span<const StagedResult> results,
-                               const std::set<std::filesystem::path>& target_directories,
+                               const std::vector<std::filesystem::path>& target_directories,
                                ReplacedFiles* replaced_files);
 
   const ResultClaim& claim_;

@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "client/file_version.h"
 #include "client/letter_case.h"
+#include "client/metadata_calls.h"
 #include "client/path_index.h"
 #include "client/result_locations.h"
 #include "job/local_files.h"
@@ -115,7 +116,7 @@ absl::Status check_nested_metadata(const fs::path& directory, const Manifest& ma
 absl::Status check_result_paths(const fs::path& directory, const Manifest& manifest,
                                 const std::vector<std::string>& result_paths, const JobSources& sources) {
   std::vector<fs::file_status> statuses(result_paths.size());
-  run_in_parallel(result_paths.size(), kStatThreadCount, [&](size_t index) {
+  run_in_parallel(result_paths.size(), count_metadata_threads(result_paths.size()), [&](size_t index) {
     std::error_code error;
     statuses[index] = fs::symlink_status(directory / result_paths[index], error);
   });

@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "base/parallel.h"
+#include "client/metadata_calls.h"
 #include "client/result_directory.h"
 #include "job/local_files.h"
 
@@ -36,7 +37,7 @@ absl::StatusOr<std::vector<std::optional<ResultStamp>>> DirectoryStore::read_ver
     const std::vector<std::string>& paths) {
   std::vector<std::optional<ResultStamp>> versions(paths.size());
   if (!has_entry(directory_)) return versions;
-  run_in_parallel(paths.size(), kStatThreadCount,
+  run_in_parallel(paths.size(), count_metadata_threads(paths.size()),
                   [&](size_t index) { versions[index] = read_file_version(directory_ / paths[index]); });
   return versions;
 }

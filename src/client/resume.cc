@@ -11,6 +11,7 @@
 #include "client/definition_log.h"
 #include "client/external_checks.h"
 #include "client/external_fingerprints.h"
+#include "client/metadata_calls.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "client/unselected_results.h"
@@ -100,9 +101,13 @@ absl::Status check_results_absent(const JobGraph& graph, ResultStore& store) {
   const std::vector<std::string> paths = list_results(graph);
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::optional<ResultStamp>> versions, store.read_versions(paths));
   const std::filesystem::path directory = store.get_directory();
-  for (size_t index = 0; index < paths.size(); ++index) {
+  std::vector<uint8_t> exists(paths.size());
+  run_in_parallel(paths.size(), count_metadata_threads(paths.size()), [&](size_t index) {
     // A dangling symbolic link has no version.
-    if (!versions[index] && (directory.empty() || !has_entry(directory / paths[index]))) continue;
+    exists[index] = versions[index] || (!directory.empty() && has_entry(directory / paths[index]));
+  });
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (!exists[index]) continue;
     return absl::AlreadyExistsError(
         fmt::format("result {} already exists; pass --resume to keep current results and replace outdated ones, or "
                     "choose another --results directory",
