@@ -48,11 +48,18 @@ allocations and 200 attempts, so no work was repeated, and the test took 314 s.
 
 ## Tasks that outlast an allocation
 
-Such a task restarted on every successor without an end. Now it is no load of the pool once a time limit has ended it after 90% of the longest lifetime that a worker of the pool has had.
-That alone misses most cases, because a successor joins early and has used up to half of its time when the task restarts. So three ends after 40% count too.
-The thresholds follow from the lead time, and were not tuned. The task does not fail, because a pool with a longer limit can finish it.
+Such a task restarted on every successor without an end.
 
-The worker that holds the files of a job without a store is still replaced, because its end would lose them.
+| Option | Result |
+|---|---|
+| The task is no load of the pool, and waits for a longer limit | Built first. It still restarted without an end on the worker that holds the files of a job without a store |
+| Also let that worker leave | Its files are lost, and their producers are load again |
+| Wait where possible, and otherwise fail | Two outcomes, and a race decides between them: the successor has the task before the pool can drain it |
+| **The task fails** | Chosen. It is one rule, and the demand no longer needs to know such tasks |
+
+A successor joins early and has used up to half of its time when the task restarts, so an attempt counts if it had 40% of the longest lifetime that a worker of the pool has had.
+The first version also took one end after 90% as proof. That went, because a failure would then follow from a single attempt that hung or ran on a slow node. The price is two more allocations.
+The thresholds follow from the lead time, and were not tuned.
 
 ## Wrong guesses
 

@@ -2,9 +2,9 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -101,24 +101,19 @@ def test_workers_follow_the_demand(cluster, pool, tmp_path):
     assert cluster.get_status(second_id)["attempt_count"] == 2
 
 
-@pytest.mark.parametrize("has_stored_input", [False, True])
-def test_starts_no_workers_for_a_task_that_outlasts_them(cluster, pool, tmp_path, has_stored_input):
+@pytest.mark.parametrize("holder", ["none", "store", "worker"])
+def test_task_that_outlasts_the_workers_fails(cluster, pool, tmp_path, holder):
+    """`holder` keeps the task's input. For a worker, the pool has to start one successor after another."""
     pool.start(2, command=f"{WORKER_COMMAND} --time-limit 4s --drain-timeout 1s")
-    gate = tmp_path / "gate"
-    tasks = [{"name": "long", "command": make_wait_command(gate)}]
-    if has_stored_input:
+    tasks = [{"name": "long", "command": make_wait_command(tmp_path / "gate"), "retries": 0}]
+    if holder != "none":
         tasks[0]["inputs"] = ["first/x"]
-        first_task = {"name": "first", "command": "echo 1 > out/x", "outputs": ["x"]}
-        tasks = [{"store": f"file://{tmp_path}/store"}, first_task, *tasks]
+        tasks.append({"name": "first", "command": "echo 1 > out/x", "outputs": ["x"]})
+    tasks.append({"hold_on_failure": 0} | ({"store": f"file://{tmp_path}/store"} if holder == "store" else {}))
     job_id = cluster.submit(tasks)
-    wait_for_note(cluster, job_id, "starts no worker for task long: a time limit has ended it after")
+    message = cluster.run("wait", job_id, exit_code=1).stderr
+    assert re.search(r"task long failed: time limits have ended \d+ of .* run time of \d.* time limit of \d", message)
     wait_until(lambda: not pool.list_live_runs(), "every worker has left")
-    run_count = pool.count_runs()
-    time.sleep(1)  # The pool asks for the demand five times a second.
-    assert pool.count_runs() == run_count
-    gate.touch()
-    pool.start(1)
-    cluster.run("wait", job_id)
 
 
 def test_status_warns_of_time_limits_only_without_a_pool(cluster, pool, tmp_path):

@@ -49,12 +49,8 @@ bool is_ending_soon(const Job& job, TaskIndex task, const Attempt& attempt, Time
 
 class DemandMeter {
  public:
-  DemandMeter(const CoreView& core, const pb::PoolRequest& request, std::span<const pb::WorkerShape> preferred_shapes,
-              const absl::btree_set<Key>& overlong_tasks)
-      : core_(core),
-        request_(request),
-        overlong_tasks_(overlong_tasks),
-        start_delay_us_(std::min<uint64_t>(request.start_delay_us(), INT64_MAX / 4)) {
+  DemandMeter(const CoreView& core, const pb::PoolRequest& request, std::span<const pb::WorkerShape> preferred_shapes)
+      : core_(core), request_(request), start_delay_us_(std::min<uint64_t>(request.start_delay_us(), INT64_MAX / 4)) {
     if (request.has_shape()) new_worker_ = make_worker(request.shape());
     for (const pb::WorkerShape& shape : preferred_shapes) preferred_workers_.push_back(make_worker(shape));
   }
@@ -65,19 +61,12 @@ class DemandMeter {
       const std::optional<std::string_view> id = find_allocation_id(worker, request_.name());
       id ? add_own_worker(worker, *id) : add_other_worker(worker);
     }
-    for (const Key key : overlong_tasks_) {
-      const Job& job = core_.get_job(key);
-      if (job.tasks[get_index(key)].is_ready)
-        ++overlong_counts_[{job.get_id(), ReadyIndex::get_group_key(job, get_index(key))}];
-    }
     uint32_t min_worker_count = 0;
     for (const Job& job : core_.get_jobs()) {
       if (!job.is_live()) continue;
       reply_.set_has_live_jobs(true);
       min_worker_count = std::max(min_worker_count, count_workers_for_files(job));
-      for (auto [key, group] : ready_index.get_groups(job)) {
-        if (const auto entry = overlong_counts_.find({job.get_id(), key}); entry != overlong_counts_.end())
-          group.task_count -= std::min(group.task_count, entry->second);
+      for (const auto& [key, group] : ready_index.get_groups(job)) {
         if (group.demand.cpus == 0) min_worker_count = std::max(min_worker_count, 1U);  // An import.
         if (load_ < request_.max_workers()) load_ += measure_waiting_load(job, group);
       }
@@ -107,7 +96,7 @@ class DemandMeter {
       const Demand demand = core_.get_job(key).get_demand(get_index(key));
       const double task_share = compute_share(worker, demand);
       share += task_share;
-      own_share += is_for_other_pool(demand) || overlong_tasks_.contains(key) ? 0 : task_share;
+      own_share += is_for_other_pool(demand) ? 0 : task_share;
     }
     // The shares of unequal tasks can add up to more than the worker that holds them all.
     const double max_share = std::max(1.0, static_cast<double>(worker.used_slots) / std::max(worker.cpus, 1U));
@@ -149,11 +138,7 @@ class DemandMeter {
     if (needs_second_copies && !request_.shape().is_ephemeral()) return 2;
     const bool is_delivering = (!job.collectable_results.empty() || job.counts.open_task_count == 0) &&
                                !job.is_held() && job.has_collector(core_.get_time());
-    // An overlong task would restart without an end on the workers that hold the files, so these go to the store.
-    const auto overlong_task = overlong_tasks_.lower_bound(job.get_key(0));
-    const bool has_overlong_task = overlong_task != overlong_tasks_.end() && get_job_id(*overlong_task) == job.get_id();
-    const bool needs_holder = job.bytes_stored > 0 && !(has_overlong_task && job.has_store());
-    return needs_holder || job.counts.open_upload_count > 0 || is_delivering ? 1 : 0;
+    return job.bytes_stored > 0 || job.counts.open_upload_count > 0 || is_delivering ? 1 : 0;
   }
 
   double compute_new_share(const Demand& demand) const {
@@ -213,13 +198,11 @@ class DemandMeter {
 
   const CoreView& core_;
   const pb::PoolRequest& request_;
-  const absl::btree_set<Key>& overlong_tasks_;
   const TimeUs start_delay_us_;
   std::optional<WorkerEntry> new_worker_;
   std::vector<WorkerEntry> preferred_workers_;
   std::vector<SpareWorker> spare_workers_;
   absl::flat_hash_map<Key, uint32_t> concurrent_counts_;  // By job and array: the tasks that count for max_concurrent.
-  absl::btree_map<std::pair<JobId, ReadyIndex::GroupKey>, uint32_t> overlong_counts_;  // Of the ready ones.
   uint32_t other_holder_count_ = 0;
   double load_ = 0;
   pb::PoolDemand reply_;
@@ -254,9 +237,8 @@ std::string describe_unserved_tasks(const Job& job, const ReadyIndex::Groups& gr
 }
 
 pb::PoolDemand measure_pool_demand(const CoreView& core, ReadyIndex& ready_index, const pb::PoolRequest& request,
-                                   std::span<const pb::WorkerShape> preferred_shapes,
-                                   const absl::btree_set<Key>& overlong_tasks) {
-  return DemandMeter(core, request, preferred_shapes, overlong_tasks).measure_demand(ready_index);
+                                   std::span<const pb::WorkerShape> preferred_shapes) {
+  return DemandMeter(core, request, preferred_shapes).measure_demand(ready_index);
 }
 
 }  // namespace handoff

@@ -12,11 +12,9 @@ std::optional<std::string_view> find_allocation_id(const WorkerEntry& worker, st
 // Says why a pool whose workers have `shape` starts none for some tasks of the live `job`. Empty if it can run all.
 std::string describe_unserved_tasks(const Job& job, const ReadyIndex::Groups& groups, const pb::WorkerShape& shape);
 
-// The pool leaves a task to other pools if it fits one of their `preferred_shapes`, and `overlong_tasks` are no load.
-// The time is linear in these, the workers, their attempts, the jobs and the groups of `ready_index`, and does not
-// depend on the number of tasks.
+// The pool leaves a task to other pools if it fits one of their `preferred_shapes`. The time is linear in the workers,
+// their attempts, the jobs and the groups of `ready_index`, and does not depend on the number of tasks.
 pb::PoolDemand measure_pool_demand(const CoreView& core, ReadyIndex& ready_index, const pb::PoolRequest& request,
-                                   std::span<const pb::WorkerShape> preferred_shapes,
-                                   const absl::btree_set<Key>& overlong_tasks);
+                                   std::span<const pb::WorkerShape> preferred_shapes);
 
 }  // namespace handoff

@@ -40,7 +40,8 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
     if (id) workers.push_back(&view_.get_worker(index));
     if (id && drained_ids.contains(std::string(*id))) core_.drain_worker(index, std::nullopt);
   }
-  own_pool.overlong_tasks.update_tasks(view_, workers);
+  for (const auto& [task, cause] : own_pool.overlong_tasks.find_tasks(view_, request.name(), workers))
+    core_.abort_task(task, cause);
   // So a pool with GPUs starts no worker for the tasks that a pool without them can run.
   std::vector<pb::WorkerShape> preferred_shapes;
   for (const auto& [name, pool] : pools_) {
@@ -49,13 +50,10 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
         other.shape().resources_size() < request.shape().resources_size())
       preferred_shapes.push_back(other.shape());
   }
-  *reply->mutable_pool_demand() =
-      measure_pool_demand(view_, ready_index_, request, preferred_shapes, own_pool.overlong_tasks.get_tasks());
+  *reply->mutable_pool_demand() = measure_pool_demand(view_, ready_index_, request, preferred_shapes);
   for (const Job& job : view_.get_jobs()) {
     if (!job.is_live() || !request.has_shape()) continue;
     if (std::string text = describe_unserved_tasks(job, ready_index_.get_groups(job), request.shape()); !text.empty())
-      own_pool.unserved_tasks.emplace(job.get_id(), std::move(text));
-    if (std::string text = own_pool.overlong_tasks.describe_tasks(view_, job); !text.empty())
       own_pool.unserved_tasks.emplace(job.get_id(), std::move(text));
   }
 }
@@ -78,7 +76,7 @@ void PoolRegistry::add_notes(pb::ClientReply* reply) const {
       }
       if (const uint32_t count = pool.request.requested_count(); count > 0)
         status.add_notes(fmt::format("pool {} has requested {} worker{}", name, count, count == 1 ? "" : "s"));
-      for (auto [entry, end] = pool.unserved_tasks.equal_range(status.id()); entry != end; ++entry)
+      if (const auto entry = pool.unserved_tasks.find(status.id()); entry != pool.unserved_tasks.end())
         status.add_notes(fmt::format("pool {} starts no worker for {}", name, entry->second));
       if (!pool.request.problem().empty())
         status.add_notes(fmt::format("pool {} cannot start workers: {}", name, pool.request.problem()));

@@ -25,7 +25,7 @@ class PoolRegistry {
     ConnectionId connection = 0;
     TimeUs heard_at = 0;
     OverlongTasks overlong_tasks;
-    absl::btree_multimap<JobId, std::string> unserved_tasks;  // The tasks for which it starts no worker, and why.
+    absl::btree_map<JobId, std::string> unserved_tasks;  // The tasks for which it starts no worker, and why.
   };
 
   bool is_responsive(const Pool& pool) const;

@@ -2,16 +2,12 @@
 
 namespace handoff {
 
-ReadyIndex::GroupKey ReadyIndex::get_group_key(const Job& job, TaskIndex task) {
-  return {job.plan->task_classes[task], job.get_row(task).next_memory_step, job.tasks[task].is_exclusive};
-}
-
 void ReadyIndex::update_task(const Job& job, TaskIndex task, JobIndex& index) {
   std::optional<GroupKey>& key = index.task_keys[task];
   if (key && --index.groups.at(*key).task_count == 0) index.groups.erase(*key);
   key.reset();
   if (!job.tasks[task].is_ready || job.is_upload(task)) return;
-  key = get_group_key(job, task);
+  key = {job.plan->task_classes[task], job.get_row(task).next_memory_step, job.tasks[task].is_exclusive};
   const ReadyGroup group = {.demand = job.get_demand(task), .array = job.graph->get_settings(task).array};
   ++index.groups.try_emplace(*key, group).first->second.task_count;
 }

@@ -21,8 +21,6 @@ class ReadyIndex {
 
   explicit ReadyIndex(const CoreView& core) : core_(core) {}
 
-  static GroupKey get_group_key(const Job& job, TaskIndex task);
-
   void handle_changes(std::span<const Change> changes);
   // `job` must be live. No group is empty. The first call for a job is linear in its tasks.
   const Groups& get_groups(const Job& job);

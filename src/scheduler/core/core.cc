@@ -283,6 +283,7 @@ void Core::notify_policy() {
 }
 
 absl::btree_set<JobId> Core::finish_turn() {
+  aborted_tasks_.fail_tasks(state_);
   if (!state_.worklists.undecided_tasks.empty()) {
     notify_policy();
     decide_tasks(state_);

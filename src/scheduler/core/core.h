@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/client.pb.h"
+#include "scheduler/core/aborted_tasks.h"
 #include "scheduler/core/journaled_sessions.h"
 #include "scheduler/core/policy.h"
 #include "scheduler/core/takeover.h"
@@ -46,6 +47,8 @@ class Core {
   uint64_t start_environment_check();
   bool is_environment_check_complete(uint64_t check_index) const;
   void cancel_job(JobId id);
+  // Fails a pending task, or an assigned one once its attempt has been killed, without a retry.
+  void abort_task(Key task, std::string cause) { aborted_tasks_.add_task(task, std::move(cause)); }
   void drain_worker(WorkerIndex worker, std::optional<uint64_t> kill_after_ms);
   void request_uploads(ConnectionId connection, const pb::UploadRequest& request, pb::ClientReply* reply);
   void confirm_deliveries(const pb::CollectRequest& request);
@@ -66,6 +69,7 @@ class Core {
   void notify_policy();
 
   State state_;
+  AbortedTasks aborted_tasks_;
   std::unique_ptr<Policy> policy_;
   std::function<void(std::span<const Change>)> observer_;
   Policy::TurnResult turn_result_;
