@@ -23,6 +23,7 @@ constexpr size_t kMaxDepartedWorkerCount = 1000;
 
 void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::JobStatus* status) {
   const auto accepts_work = [&](WorkerIndex index) { return core.get_worker(index).accepts_work(); };
+  const bool has_active_worker = std::ranges::any_of(core.get_live_workers(), accepts_work);
   if (core.get_awaited_worker_count() > 0) {
     status->add_notes(
         fmt::format("waiting for {} workers to report after a scheduler restart", core.get_awaited_worker_count()));
@@ -33,14 +34,15 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
         fmt::format("no further task starts, because max_failed_tasks={}", job.graph->get_max_failed_tasks()));
   } else if (job.counts.open_task_count > 0 && are_all_workers_silent(core)) {
     status->add_notes("all workers are silent; none counts as lost until one returns or another joins");
-  } else if (job.counts.open_task_count > 0 && std::ranges::none_of(core.get_live_workers(), accepts_work)) {
+  } else if (job.counts.open_task_count > 0 && !has_active_worker) {
     status->add_notes("no worker is active");
   } else if (const auto [count, task] = policy.count_unfit_tasks(job); count > 0) {
     status->add_notes(fmt::format("{} tasks fit no connected worker: {}", count, describe_unfit_task(core, job, task)));
   }
   if (std::string note = core.describe_protection_wait(job); !note.empty()) status->add_notes(std::move(note));
   if (std::string note = policy.describe_risk(job); !note.empty()) status->add_notes(std::move(note));
-  if (!job.stall.note.empty()) status->add_notes(job.stall.note);
+  // The search for space may resume a draining worker, but the job then lacks a worker and not a larger disk.
+  if (has_active_worker && !job.stall.note.empty()) status->add_notes(job.stall.note);
   if (const std::vector<std::string> names = core.list_absent_workers();
       !names.empty() && job.assigned_cpus == 0 && job.counts.open_task_count > 0) {
     status->add_notes(
