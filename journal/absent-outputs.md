@@ -37,3 +37,7 @@ tasks with optional outputs, and seed 76 catches the bug.
 
 Not prefetching for a task that may be skipped also lost the prefetches of one that then passed its gate: 71.5 s instead of under 65 s in
 a simulated job. The policy now requests them when the gate's output appears.
+
+With a results URL, a resume repeated a sample whose width had changed in a rerun. The receipt of a chunk that was absent in both attempts had the split's old digest. Any result
+that a rerun leaves alone has that problem, so exporting the absent ones again would have fixed only one case, and exporting all would need bytes that are deleted by then.
+The client now takes the last receipts of a finished job as current, which is how a collector renews the records of a results directory.

@@ -10,8 +10,11 @@ namespace {
 
 using Receipts = std::span<const pb::ExportReceipt>;
 
-std::string format_result_lines(JobKey job, Receipts receipts, std::span<const uint64_t> unreproduced_fingerprints,
-                                const Manifest& manifest) {
+// A job finishes only after it has exported again whatever a rerun has outdated. So the last receipt of each of its
+// tasks holds, even if it precedes a rerun that has changed other outputs of an ancestor.
+bool are_last_receipts_current(const pb::JobStatus& status) { return status.state() == "finished"; }
+
+std::string format_result_lines(JobKey job, Receipts receipts, const pb::JobStatus& status, const Manifest& manifest) {
   DigestTracker tracker;
   std::vector<uint64_t> change_counts;
   for (const pb::ExportReceipt& receipt : receipts) {
@@ -19,15 +22,17 @@ std::string format_result_lines(JobKey job, Receipts receipts, std::span<const u
     change_counts.push_back(
         receipt.results().empty() ? 0 : tracker.add_digests(commit.task_fingerprints(), commit.task_digests()));
   }
-  tracker.invalidate_digests({unreproduced_fingerprints.data(), unreproduced_fingerprints.size()});
+  tracker.invalidate_digests(status.unreproduced_fingerprints());
   std::string lines = tracker.apply_digests(manifest);
   std::vector<uint64_t> versions;
   for (size_t index = 0; index < receipts.size(); ++index) {
     const pb::ExportReceipt& receipt = receipts[index];
+    const uint64_t revision =
+        are_last_receipts_current(status) ? tracker.get_revision() : tracker.get_revision(change_counts[index]);
     for (const pb::ExportReceipt::Result& result : receipt.results()) {
       // A receipt has all results of one commit, whichever attempt first produced the bytes of each.
       const ResultRecord record{from_proto(result.content()), receipt.commit().fingerprint(), job,
-                                static_cast<uint32_t>(receipt.sequence()), tracker.get_revision(change_counts[index])};
+                                static_cast<uint32_t>(receipt.sequence()), revision};
       lines += format_result_line(result.path(), record);
       versions.push_back(hash_version(hash_stored_version(result.version()), record.content));
     }
@@ -35,8 +40,8 @@ std::string format_result_lines(JobKey job, Receipts receipts, std::span<const u
   return lines + format_versions_line(std::move(versions));
 }
 
-// A check counts only if no later receipt shows other outputs of its ancestors.
-std::string format_check_lines(JobKey job, Receipts receipts, const Manifest& manifest) {
+// In an unfinished job, a check counts only if no later receipt shows other outputs of its ancestors.
+std::string format_check_lines(JobKey job, Receipts receipts, const pb::JobStatus& status, const Manifest& manifest) {
   const auto is_check = [](const pb::ExportReceipt& receipt) { return receipt.results().empty(); };
   if (std::ranges::none_of(receipts, is_check)) return "";
   absl::flat_hash_map<uint64_t, uint64_t> last_digests;
@@ -44,13 +49,13 @@ std::string format_check_lines(JobKey job, Receipts receipts, const Manifest& ma
   std::vector<uint64_t> fingerprints;
   for (const pb::ExportReceipt& receipt : std::views::reverse(receipts)) {
     const pb::CommitReceipt& commit = receipt.commit();
-    bool is_current = true;
-    for (int index = 0; index < std::min(commit.task_fingerprints_size(), commit.task_digests_size()); ++index) {
-      const uint64_t digest = commit.task_digests(index);
-      is_current &= last_digests.try_emplace(commit.task_fingerprints(index), digest).first->second == digest;
-    }
+    std::vector<uint64_t> digests;
+    for (int index = 0; index < std::min(commit.task_fingerprints_size(), commit.task_digests_size()); ++index)
+      digests.push_back(
+          last_digests.try_emplace(commit.task_fingerprints(index), commit.task_digests(index)).first->second);
+    const bool is_current = are_last_receipts_current(status) || std::ranges::equal(digests, commit.task_digests());
     if (!is_current || !is_check(receipt)) continue;
-    tracker.add_digests(commit.task_fingerprints(), commit.task_digests());
+    tracker.add_digests(commit.task_fingerprints(), digests);
     fingerprints.push_back(commit.fingerprint());
   }
   std::string lines = tracker.apply_digests(manifest);
@@ -63,14 +68,14 @@ std::string format_check_lines(JobKey job, Receipts receipts, const Manifest& ma
 
 uint64_t hash_stored_version(std::string_view version) { return version.empty() ? 0 : hash_bytes(version).low | 1; }
 
-void replay_receipts(JobKey job, Receipts receipts, std::span<const uint64_t> unreproduced_fingerprints,
-                     const Manifest& manifest, absl::FunctionRef<void(const std::string&)> append_lines) {
-  if (receipts.empty() && unreproduced_fingerprints.empty()) return;
+void replay_receipts(JobKey job, Receipts receipts, const pb::JobStatus& status, const Manifest& manifest,
+                     absl::FunctionRef<void(const std::string&)> append_lines) {
+  if (receipts.empty() && status.unreproduced_fingerprints().empty()) return;
   // The environment of a job only gains values, so the last receipt has all of them.
   append_lines(format_job_line(job) +
                (receipts.empty() ? "" : format_environment_line(job.token, receipts.back().commit().environment())));
-  append_lines(format_result_lines(job, receipts, unreproduced_fingerprints, manifest));
-  append_lines(format_check_lines(job, receipts, manifest));
+  append_lines(format_result_lines(job, receipts, status, manifest));
+  append_lines(format_check_lines(job, receipts, status, manifest));
 }
 
 }  // namespace handoff

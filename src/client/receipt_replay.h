@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/manifest.h"
+#include "protocol/client.pb.h"
 #include "storage/receipt.pb.h"
 
 namespace handoff {
@@ -17,10 +18,9 @@ inline JobKey make_export_key(uint64_t epoch, uint64_t token) { return {0, stati
 // Returns the ResultStamp::stamp of a version that a receipt or a listing has.
 uint64_t hash_stored_version(std::string_view version);
 
-// `receipts` are those of `job` in the order of its journal, and `unreproduced_fingerprints` are from its JobStatus.
+// `receipts` are those of `job` in the order of its journal. `status` is empty if no scheduler knows the job.
 // `append_lines` must apply its argument to `manifest`.
-void replay_receipts(JobKey job, std::span<const pb::ExportReceipt> receipts,
-                     std::span<const uint64_t> unreproduced_fingerprints, const Manifest& manifest,
-                     absl::FunctionRef<void(const std::string&)> append_lines);
+void replay_receipts(JobKey job, std::span<const pb::ExportReceipt> receipts, const pb::JobStatus& status,
+                     const Manifest& manifest, absl::FunctionRef<void(const std::string&)> append_lines);
 
 }  // namespace handoff

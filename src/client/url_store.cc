@@ -126,10 +126,8 @@ void UrlStore::apply_receipts(std::span<const pb::ExportReceipt> receipts, std::
   if (!state_.has_receipts) return;
   const auto job = std::ranges::find(jobs, state_.job.token,
                                      [](const pb::JobStatus& status) { return shorten_token(status.token()); });
-  std::span<const uint64_t> unreproduced_fingerprints;
-  if (job != jobs.end()) unreproduced_fingerprints = absl::MakeConstSpan(job->unreproduced_fingerprints());
-  replay_receipts(make_export_key(state_.job.epoch, state_.job.token), receipts, unreproduced_fingerprints, *manifest,
-                  append);
+  replay_receipts(make_export_key(state_.job.epoch, state_.job.token), receipts,
+                  job != jobs.end() ? *job : pb::JobStatus::default_instance(), *manifest, append);
 }
 
 absl::Status UrlStore::read_receipts(std::span<const pb::JobStatus> jobs, Manifest* manifest) {

@@ -321,8 +321,7 @@ def test_rerun_of_another_width_rolls_all_chunks_back(start_cluster, results, tm
     pipeline.take_runs()
     pipeline.run("--resume")
     assert read_tree(results) == tree
-    # The receipt of a chunk that was absent in both attempts precedes the rerun, so a resume does not trust it.
-    assert is_exported or pipeline.take_runs() == []
+    assert pipeline.take_runs() == []
     cluster.start_worker(name="worker-0")  # It deletes its files.
 
 
