@@ -19,12 +19,21 @@ A worker without privileges cannot create a directory in `/`. The options were d
 The whole sandbox is bound, so that the lists have constant paths too. `TMPDIR` leads through the same mount, because `rename` and `link` fail
 between two mounts of one file system.
 
-## Tasks that keep the real path
+## Which tasks get it
 
-A daemon such as Docker's does not know the constant path, and a user namespace disables set-user-ID programs. Tasks with a `wrapper`, with
-`copy_inputs` or with the name of such a program already had no namespace, and still have none. A retry had none either, which rescued
-a script that hides such a program. Keeping that would give the output of every first retry other bytes, and dropping it would fail
-jobs that used to finish. So the third attempt is the first without a namespace.
+A daemon such as Docker's does not see the task's mounts, and a user namespace disables set-user-ID programs. Both worked in release 0.5.0, also from
+within a script. The options were decided by those cases.
+
+| Option | Result |
+|---|---|
+| Every task, except for a `wrapper`, `copy_inputs`, a command that names one of eight programs, and the third attempt | Built first. A script that hid the name failed twice, or for good with fewer retries, and the third attempt wrote other bytes |
+| Every task on a worker that is root, which needs no user namespace | `sudo` works and `docker run -v $PWD:/data` does not. Workers under Slurm would never have the path |
+| The same, with the real path in `$PWD`, which Bash keeps because the inode is the same | `realpath` and Python's `os.getcwd` still give the daemon the constant path |
+| Every task on a worker without a Docker socket | A guess again, which misses `ssh`, `srun` and set-user-ID programs |
+| **The step's key `constant_directory`** | Chosen. No default can both change the path and keep it |
+
+Without the key, a rerun of such a tool costs a rollback and gives no wrong result. With the path as the default, Docker would mount an empty directory, which can.
+For the same reason, a worker that cannot mount runs the task at its real path instead of failing it.
 
 ## Cost
 

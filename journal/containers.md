@@ -34,3 +34,13 @@ These are single runs of `handoff run --local 1` with the command `true`, on 4 C
 | 40 tasks in a directory of 30,000 files and 600 MB, which each attempt walks twice | 6.0 |
 | That image from a registry on loopback: 1 task, and 40 tasks | 9.5, 11.7 |
 | One task with 100, 1,000 and 5,000 external files, each of which is a mount | 0.8, 1.5, 4.6 |
+
+## The host of a name without one
+
+The source has Docker Hub's host, as the default of `docker://NAME`. The submit needs it to turn a tag into the digest for the fingerprint.
+
+| Option | Why not |
+|---|---|
+| Ask Apptainer | It has no command that resolves a tag without pulling the image, and the submitter need not have it |
+| Let the first worker resolve the tag | Fingerprints are computed before any worker has a task, so a moved tag would keep outdated results |
+| Require a host or a digest in the name | Nextflow, Snakemake and WDL pipelines mostly write neither. The host that users do write for Docker Hub does not serve the registry's API, so it would still need the mapping |

@@ -169,6 +169,7 @@ class Job:
         container: str | os.PathLike[str] | Literal[False] | None = None,
         keep_logs: bool | None = None,
         copy_inputs: bool | None = None,
+        constant_directory: bool | None = None,
         array: str | None = None,
         max_concurrent: int | None = None,
     ) -> Task:
@@ -196,6 +197,7 @@ class Job:
             "container": _resolve_image(container),
             "keep_logs": keep_logs,
             "copy_inputs": copy_inputs,
+            "constant_directory": constant_directory,
             "array": array,
             "max_concurrent": max_concurrent,
         }

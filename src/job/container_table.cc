@@ -25,6 +25,14 @@ absl::StatusOr<ContainerRecord> resolve_registry_image(const std::string& text, 
   return ContainerRecord{0, data->append_string(text), data->append_string(reference.digest)};
 }
 
+// A symbolic link may be absolute, so that only the container can follow it. Its target is then taken to exist.
+bool lacks_shell(const std::filesystem::path& image_directory) {
+  std::error_code error;
+  return !std::filesystem::is_symlink(image_directory / "bin", error) &&
+         std::filesystem::symlink_status(image_directory / "bin/sh", error).type() ==
+             std::filesystem::file_type::not_found;
+}
+
 absl::StatusOr<ContainerRecord> resolve_image(const std::string& job_path, const std::string& text, GraphData* data) {
   if (is_registry_image(text)) return resolve_registry_image(text, data);
   if (is_url(text)) return absl::InvalidArgumentError("\"container\" takes docker:// or a path, and no other URL");
@@ -35,6 +43,8 @@ absl::StatusOr<ContainerRecord> resolve_image(const std::string& job_path, const
     const bool has_tag = text.find(':') != std::string::npos;
     return absl::NotFoundError(error.message() + (has_tag ? "; an image in a registry starts with docker://" : ""));
   }
+  if (std::filesystem::is_directory(path, error) && lacks_shell(path))
+    return absl::InvalidArgumentError(path + " is a directory without bin/sh, and so is no image");
   HANDOFF_ASSIGN_OR_RETURN(const std::string version, read_image_version(path));
   append_source_path(path, data);
   return ContainerRecord{hash_bytes(text).low, data->append_string(path), data->append_string(version)};
@@ -57,11 +67,12 @@ void ContainerTable::apply_default(GraphData* data) const {
   for (TaskTemplate& step : data->templates) {
     if (step.container == 0 && step.kind == TemplateKind::kCommand) step.container = default_number_;
     if (step.container == kDisabledNumber) step.container = 0;
-    if (step.container == 0 || step.has_wrapper == 0) continue;
+    // Each of these keys decides which mounts the command sees.
+    if (step.has_wrapper == 0 || (step.container == 0 && step.constant_directory == 0)) continue;
     reject_at(job_path_,
-              "{} has both a \"wrapper\" and a \"container\"; move the wrapper into its \"command\", or set its "
-              "\"container\" to false",
-              quote_text(data->get_string(step.name)));
+              "{0} has both a \"wrapper\" and a \"{1}\"; move the wrapper into its \"command\", or set its "
+              "\"{1}\" to false",
+              quote_text(data->get_string(step.name)), step.container != 0 ? "container" : "constant_directory");
   }
 }
 

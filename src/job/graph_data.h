@@ -56,7 +56,8 @@ struct TaskTemplate {
   StringId output_patterns = kEmptyString;  // A list; see output_patterns.h.
   // Versions 3 and 4 of the stored format end here.
   uint32_t container = 0;  // One more than an index into GraphData::containers. 0: none.
-  uint32_t speculate = 0;
+  uint16_t speculate = 0;
+  uint16_t constant_directory = 0;
 };
 
 struct TaskRecord {

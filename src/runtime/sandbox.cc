@@ -168,13 +168,6 @@ absl::StatusOr<std::string> Sandbox::resolve_path(const std::string& own_path) c
   return get_spec().has_wrapper() ? reject_container_links(*this, own_path) : reject_process_links(own_path);
 }
 
-bool allows_constant_path(const pb::Assign& assign) {
-  // A script may hide a program that fails in a namespace. With the default `retries`, the last attempt then succeeds.
-  constexpr uint32_t kFirstAttemptWithoutNamespace = 3;
-  return !needs_host_namespaces(assign.spec()) &&
-         !(assign.follows_failure() && assign.id().attempt() >= kFirstAttemptWithoutNamespace);
-}
-
 absl::Status mount_sandbox(Sandbox& sandbox, ConstantPaths& constant_paths) {
   if (sandbox.staged.overlay) {
     HANDOFF_ASSIGN_OR_RETURN(sandbox.task_namespace, sandbox.staged.overlay->mount_layers(sandbox.has_constant_path));

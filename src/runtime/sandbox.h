@@ -92,9 +92,6 @@ struct SandboxUsage {
 absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& stager,
                            std::optional<ObjectId>& failed_input);
 
-// Whether the attempt is to have a mount namespace with the constant path if the worker can provide one.
-bool allows_constant_path(const pb::Assign& assign);
-
 // Sets `sandbox.task_namespace`. To be called last, because no directory may change below a mounted overlay.
 absl::Status mount_sandbox(Sandbox& sandbox, ConstantPaths& constant_paths);
 
