@@ -27,8 +27,9 @@ for sample in $(tail -n +2 "$example_directory/samples.csv" | cut -d , -f 1 | un
     done
   done
   for region in "${regions[@]}"; do
-    samtools merge --no-PG -c -p -o "$sample/merged-$region.bam" "$sample"/*.fq."$region".bam
-    echo "$sample/merged-$region.bam" >> "$region.txt"
+    samtools merge --no-PG -c -p --reference "$reference" -O cram -o "$sample/merged-$region.cram" \
+      "$sample"/*.fq."$region".bam
+    echo "$sample/merged-$region.cram" >> "$region.txt"
   done
 done
 

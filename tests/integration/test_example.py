@@ -9,6 +9,7 @@ import pytest
 from example_runner import copy_example, generate_data
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster
 from object_store import Bucket
+from test_constant_directory import start_worker
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples" / "variant_calling"
 CALLS_PATH = "concat/cohort.vcf.gz"
@@ -26,8 +27,18 @@ def run_serially(example: Path, work_directory: Path) -> Path:
     return work_directory / "cohort.vcf.gz"
 
 
+def read_alignments(example: Path, cram_path: Path) -> bytes:
+    """Omits the header, which has the path of the reference."""
+    return subprocess.check_output(["samtools", "view", "--reference", example / "data/ref.fa", cram_path])
+
+
 def check_calls(example: Path, results: Path, work_directory: Path) -> None:
     assert (results / CALLS_PATH).read_bytes() == run_serially(example, work_directory).read_bytes()
+    cram_paths = sorted(work_directory.glob("*/merged-*.cram"))
+    assert len(cram_paths) == len(list(results.glob("merge/*/*/merged.cram"))) >= 9
+    for path in cram_paths:
+        result_path = results / "merge" / path.parent.name / path.stem.removeprefix("merged-") / "merged.cram"
+        assert read_alignments(example, result_path) == read_alignments(example, path)
     query = ["bcftools", "query", "-i", 'GT="alt"', "-f", r"[%CHROM\t%POS\t%REF\t%ALT\t%SAMPLE\t%GT\n]"]
     called = subprocess.check_output([*query, results / CALLS_PATH], text=True).splitlines()
     planted = (example / "data/planted.tsv").read_text().splitlines()
@@ -68,6 +79,19 @@ def test_resume_aligns_only_an_added_sample(cluster: Cluster, example: Path, res
     expected_tasks |= {f"{prefix}/chr{number}" for prefix in ("merge/S4", "call") for number in (20, 21, 22)}
     assert executed_tasks == expected_tasks
     check_calls(example, results, tmp_path / "serial")
+
+
+def test_cram_files_are_the_same_after_a_rerun_on_another_worker(start_cluster, example: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(worker_count=0)
+    contents = {}
+    for name in ("first", "second"):
+        start_worker(cluster, name, cpus=4)
+        cluster.run("run", example / "job.toml", "--results", tmp_path / name)
+        cluster.run("worker", "drain", name, "--wait")
+        paths = (tmp_path / name).glob("merge/*/*/merged.cram")
+        contents[name] = {path.relative_to(tmp_path / name): path.read_bytes() for path in paths}
+    assert len(contents["first"]) == 9 and all(content.startswith(b"CRAM") for content in contents["first"].values())
+    assert contents["first"] == contents["second"]
 
 
 def test_example_runs_from_a_bucket_to_a_bucket_without_a_client(
