@@ -199,6 +199,20 @@ TEST_F(BoundedWaitsTest, AbsencesPostponeAFailureForSpaceAndTheJobSaysWhyItWaits
   EXPECT_THAT(get_status().errors(), Contains(HasSubstr("does not fit")));
 }
 
+TEST_F(BoundedWaitsTest, DrainOfTheOnlyWorkerIsNotReportedAsAFullDisk) {
+  add_worker(1);
+  submit_text(R"({"name":"make","command":"true","outputs":["o"]})"
+              "\n"
+              R"({"name":"read","command":"true","inputs":["make/o"]})");
+  advance_time(kSecond);
+  pb::WorkerMessage message;
+  message.mutable_drain_request();
+  send_message(1, message);
+  send_attempt_succeeded(1, {1, 0, 1}, {1});
+  advance_time(2 * kLeaseUs);
+  EXPECT_THAT(get_status().notes(), testing::ElementsAre("no worker is active"));
+}
+
 TEST_F(BoundedWaitsTest, SilenceOfAllWorkersIsReportedAndLosesNothing) {
   add_worker(1);
   submit_task();

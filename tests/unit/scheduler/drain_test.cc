@@ -21,18 +21,6 @@ class DrainTest : public SchedulerTest {
   }
 };
 
-TEST_F(DrainTest, DrainOfTheOnlyWorkerIsNotReportedAsAFullDisk) {
-  add_worker(1);
-  submit_text(R"({"name":"make","command":"true","outputs":["o"]})"
-              "\n"
-              R"({"name":"read","command":"true","inputs":["make/o"]})");
-  advance_time(kSecond);
-  request_drain(1);
-  send_attempt_succeeded(1, {1, 0, 1}, {1});
-  advance_time(2 * options_.lease_us);
-  EXPECT_THAT(get_status().notes(), testing::ElementsAre("no worker is active"));
-}
-
 TEST_F(DrainTest, KeepsReplicaThatALossInTheSameTickMakesNeeded) {
   responsive_worker_ids_ = {2};
   connect_worker(2);
