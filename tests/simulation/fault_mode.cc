@@ -11,6 +11,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "simulation/backup_scenario.h"
 #include "simulation/fault_injector.h"
 #include "simulation/hold_scenario.h"
 #include "simulation/protection_mode.h"
@@ -27,7 +28,7 @@ constexpr rlim_t kMaxCpuSecondsPerSeed = 300;
 // In memory that the processes share.
 struct Totals {
   std::atomic<uint64_t> history_hash, step_count, fault_count, finished_count, failed_count, disk_failure_count,
-      cancelled_count, attempt_count, rerun_count, adopted_task_count, skipped_task_count;
+      cancelled_count, attempt_count, rerun_count, adopted_task_count, skipped_task_count, backup_count;
 };
 
 void print_scenario(const Scenario& scenario) {
@@ -63,6 +64,7 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
   }
   if (options.holds_jobs) add_held_jobs(scenario);
   if (options.has_store || options.exports_results) add_storage(scenario, options.exports_results);
+  if (options.speculates) add_stragglers(scenario);
   if (options.is_traced) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);  // An abort must not lose the end of the trace.
     print_scenario(scenario);
@@ -77,6 +79,7 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
     totals.disk_failure_count += has_failed_for_disk_space(status);
     totals.cancelled_count += status.state() == "cancelled";
     totals.attempt_count += status.attempt_count();
+    totals.backup_count += status.backup_count();
     totals.rerun_count += status.rerun_count();
     totals.skipped_task_count += status.task_counts().skipped();
     totals.adopted_task_count += status.adopted_task_count();
@@ -131,11 +134,12 @@ int run_fault_mode(const FaultModeOptions& options) {
   fmt::print(
       "seed_count={} failure_count={} step_count={} fault_count={} finished_jobs={} failed_jobs={} disk_failures={} "
       "cancelled_jobs={} "
-      "attempt_count={} rerun_count={} adopted_task_count={} skipped_task_count={} history_hash={:016x}\n",
+      "attempt_count={} rerun_count={} adopted_task_count={} skipped_task_count={} backup_count={} "
+      "history_hash={:016x}\n",
       started_count, failure_count, totals.step_count.load(), totals.fault_count.load(), totals.finished_count.load(),
       totals.failed_count.load(), totals.disk_failure_count.load(), totals.cancelled_count.load(),
       totals.attempt_count.load(), totals.rerun_count.load(), totals.adopted_task_count.load(),
-      totals.skipped_task_count.load(), totals.history_hash.load());
+      totals.skipped_task_count.load(), totals.backup_count.load(), totals.history_hash.load());
   if (failure_count > 0 && !options.is_traced) fmt::print("Replay: handoff_simulator faults --seed SEED --trace\n");
   return failure_count > 0 ? 1 : 0;
 }

@@ -127,6 +127,7 @@ void PromiseChecker::check_held_task(JobHistory& job, TaskIndex task, const Task
       "the held job={} changes task={} from state {} to {}", job.journaled.id, task, static_cast<int>(previous.state),
       static_cast<int>(row.state));
   if (previous.state == TaskState::kAssigned) job.dropped_tasks.insert(task);
+  if (previous.has_backup()) job.dropped_attempts[{task, previous.attempt_count}] = world_.get_time();
   if (job.graph.get_settings(task).is_upload || (previous.state == TaskState::kSaving && row.has_committed()))
     get_attempt({job.journaled.id, task, std::max(row.committed_attempt, 1U)}).is_committed = true;
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);

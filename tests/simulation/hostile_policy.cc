@@ -30,6 +30,7 @@ class HostilePolicy : public Policy {
     for (int64_t count = random_.draw_integer(0, max_command_count_); count > 0 && !jobs_.empty(); --count) {
       (this->*random_.draw_element(proposals_))(*random_.draw_element(jobs_));
     }
+    for (const Job* job : jobs_) propose_backup(*job);
     return {.has_idle_workers = random_.draw_bool(0.5), .has_deferred_work = random_.draw_bool(0.1)};
   }
 
@@ -77,6 +78,19 @@ class HostilePolicy : public Policy {
     const Key key = draw_key(job, task);
     const WorkerIndex worker = draw_worker();
     if (commands_.assign_task(key, worker) != Refusal::kMissingInput || key != job.get_key(task)) return;
+    for (const ObjectIndex input : job.get_inputs(task)) fetch_object(job, input, worker);
+  }
+
+  // It draws nothing for a job without `speculate`, which keeps the runs of the seeds that regression tests name.
+  void propose_backup(const Job& job) {
+    const auto is_candidate = [&](TaskIndex task) {
+      return job.graph->get_settings(task).speculate && job.get_row(task).state == TaskState::kAssigned;
+    };
+    if (std::ranges::none_of(std::views::iota(0U, job.tasks.size()), is_candidate) || random_.draw_bool(0.5)) return;
+    const TaskIndex task = draw_preferred_index(job.tasks.size(), is_candidate);
+    const Key key = draw_key(job, task);
+    const WorkerIndex worker = draw_worker();
+    if (commands_.assign_backup(key, worker) != Refusal::kMissingInput || key != job.get_key(task)) return;
     for (const ObjectIndex input : job.get_inputs(task)) fetch_object(job, input, worker);
   }
 

@@ -51,6 +51,7 @@ struct JobHistory {
   }
   // Null if the attempt has not started.
   AttemptHistory* find_attempt(TaskIndex task, uint32_t attempt);
+  bool is_dropped(const AttemptId& id) const { return dropped_attempts.contains({id.task, id.attempt}); }
   std::vector<ObjectIndex> list_outputs(TaskIndex task) const;
 
   // Whether a consumer that has neither committed nor failed, or the collector, still has to read `object`, which is
@@ -87,6 +88,8 @@ struct JobHistory {
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
   // By task, the time of each failure that the journal counts, including those of attempts that did not start.
   std::vector<std::vector<TimeUs>> failure_times;
+  // By task and attempt number, the time at which the journal has ended one of two concurrent attempts.
+  std::map<std::pair<TaskIndex, uint32_t>, TimeUs> dropped_attempts;
   ContentMap collected_results;
   std::map<TaskIndex, TimeUs> rerun_commit_times;  // When each task's latest rerun was committed.
   std::map<TaskIndex, TimeUs> discard_times;

@@ -167,7 +167,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   check_speculation(job, record);
   check_presence_change(job, record);
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_reuse_if_unneeded(input, turn_time_);
-  SIMULATION_EXPECT(record.loss_count() <= previous.loss_count || job.find_attempt(task, previous.attempt_count),
+  SIMULATION_EXPECT(record.loss_count() <= previous.loss_count || job.find_attempt(task, previous.get_attempt()),
                     "a lost worker counts against job={} task={}, which had not started", record.job(), task);
   const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
   SIMULATION_EXPECT(job.is_live() && job.journaled.apply_task(record), "invalid record: {}", record.ShortDebugString());
@@ -177,6 +177,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
                         (row.state == TaskState::kDone && !row.is_stale),
                     "promise 3: the commit of job={} task={} with rerun=never is undone", record.job(), task);
   if (job.hold_time) return check_held_task(job, task, previous);
+  if (previous.has_backup() || row.has_backup()) return check_backup_change(job, task, previous);
   if (job.is_adopting && !job.graph.get_settings(task).is_upload) {
     apply_adoption(job, task);
   } else if (row.is_skipped() && !row.is_stale && (!previous.is_skipped() || previous.is_stale)) {
@@ -187,7 +188,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
     if (row.rerun_count > 0) job.rerun_commit_times[task] = world_.get_time();
   } else if (previous.state == TaskState::kAssigned && !previous.is_revoked &&
              (row.state != TaskState::kAssigned || row.is_revoked)) {
-    check_discarded_attempt(job, task, previous.attempt_count);
+    check_discarded_attempt(job, task, previous.get_attempt());
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
@@ -200,9 +201,9 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
     check_repeat_of_never_task(job, task, previous.committed_attempt);
   }
   if (row.failure_count > previous.failure_count) {
-    const AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
+    const AttemptHistory* attempt = job.find_attempt(task, row.get_attempt());
     SIMULATION_EXPECT(attempt || (row.attempt_count > kMaxWorkerErrors && count_faults({FaultKind::kFailingDisk}) > 0),
-                      "{} uses a retry although it did not start", AttemptId{record.job(), task, row.attempt_count});
+                      "{} uses a retry although it did not start", AttemptId{record.job(), task, row.get_attempt()});
     job.failure_times[task].push_back(attempt ? attempt->exit_time : first_event_time_);
   }
   if (previous.state == TaskState::kPending) job.rewritten_tasks.erase(task);
@@ -228,6 +229,10 @@ const AttemptHistory& PromiseChecker::check_committed_bytes(const JobHistory& jo
 void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous) {
   const AttemptId id = {job.journaled.id, task, job.journaled.tasks[task].committed_attempt};
   const AttemptHistory& attempt = check_committed_bytes(job, id);
+  SIMULATION_EXPECT(job.graph.get_settings(task).is_upload ||
+                        (previous.state == TaskState::kAssigned && previous.get_attempt() == id.attempt),
+                    "promise 1: {} is committed, but it is not the current attempt", id);
+  SIMULATION_EXPECT(!job.is_dropped(id), "promise 1: the dropped {} is committed", id);
   SIMULATION_EXPECT(!job.has_superseded_input(attempt), "promise 1: {} is committed with a superseded input", id);
   for (const auto& [object, content] : *attempt.outputs) {
     job.record_release_if_unneeded(object, turn_time_);
@@ -244,7 +249,7 @@ void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow
 
 void PromiseChecker::check_end_of_sync(JobHistory& job, TaskIndex task) {
   const TaskRow& row = job.journaled.tasks[task];
-  const AttemptId id = {job.journaled.id, task, row.attempt_count};
+  const AttemptId id = {job.journaled.id, task, row.get_attempt()};
   for (const ObjectIndex output : job.list_outputs(task)) {
     if (!job.is_needed(output)) {
       job.unneeded_unsynced_objects.insert(output);
@@ -274,7 +279,7 @@ void PromiseChecker::check_speculation(JobHistory& job, const pb::TaskRecord& re
   const TaskIndex task = record.task();
   const TaskRow& previous = job.journaled.tasks[task];
   if (!previous.has_committed() || previous.is_stale) return;
-  const AttemptId id = {record.job(), task, previous.attempt_count};
+  const AttemptId id = {record.job(), task, previous.get_attempt()};
   const auto is_changed = [&](const auto& output) { return output.second != job.get_content(output.first); };
   const AttemptHistory* commit = record.committed_attempt() > previous.committed_attempt ? &get_attempt(id) : nullptr;
   const bool changes_outputs = commit && commit->outputs && std::ranges::any_of(*commit->outputs, is_changed);
@@ -382,8 +387,10 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
   const TaskRow& row = job.journaled.tasks[task];
   const TaskSettings& settings = job.graph.get_settings(task);
-  const auto attempts = job.attempts[task] | std::views::values;
-  const bool is_out_of_retries = std::ranges::count_if(attempts, &AttemptHistory::has_failed) > settings.retries;
+  const auto uses_retry = [&](const auto& entry) {
+    return entry.second.has_failed && !job.is_dropped({job.journaled.id, task, entry.first});
+  };
+  const bool is_out_of_retries = std::ranges::count_if(job.attempts[task], uses_retry) > settings.retries;
   const bool lacks_input = std::ranges::any_of(job.graph.get_inputs(task), [&](ObjectIndex input) {
     return !job.may_omit_input(task, input) && may_be_unrecoverable(job, input);
   });

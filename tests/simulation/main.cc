@@ -31,6 +31,7 @@ void add_fault_options(CLI::App& command, FaultModeOptions& options) {
                    "A further worker has a data port that no client ever reaches");
   command.add_flag("--store", options.has_store, "Jobs have a store, which has faults too");
   command.add_flag("--exports", options.exports_results, "Like --store, and workers export the results");
+  command.add_flag("--speculate", options.speculates, "Most tasks have speculate = true, and some attempts hang");
   command.add_flag("--hold", options.holds_jobs, "Jobs fail with hold_on_failure, and corrected jobs take over");
   command.add_flag("--trace", options.is_traced, "Print the scenario, and every message, record, event and effect");
 }
@@ -129,6 +130,7 @@ void add_performance_options(CLI::App& command, PerformanceOptions& options) {
   command.add_flag("--ephemeral", options.worker.is_ephemeral, "A worker's directory is deleted when it exits");
   command.add_flag("--store", options.has_store,
                    "The job has a store, which a worker reaches at half of its link rate");
+  command.add_flag("--speculate", options.speculates, "Every task has speculate = true, unless it has rerun = never");
   command.add_option("--loss-rate", options.losses_per_worker_hour, "Losses per worker and hour, such as 0.02");
   command.add_option("--returning-share", options.returning_share, "Share of lost workers that keep their disk");
   command.add_option("--replacement-s", options.replacement_seconds, "Time until a lost worker starts again");

@@ -132,6 +132,7 @@ pb::JobStatus sum_statuses(const SimulationResult& result) {
   sum.set_state("finished");
   for (const pb::JobStatus& status : result.job_statuses) {
     if (status.state() != "finished") sum.set_state(status.state());
+    sum.set_backup_count(sum.backup_count() + status.backup_count());
     sum.set_attempt_count(sum.attempt_count() + status.attempt_count());
     sum.set_rerun_count(sum.rerun_count() + status.rerun_count());
     sum.set_task_seconds(sum.task_seconds() + status.task_seconds());
@@ -193,9 +194,11 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
   fmt::print("peak_worker_disk_gb={:.3f} peak_cluster_disk_gb={:.3f} eviction_count={} stolen_task_count={}\n",
              cluster.peak_disk_bytes / 1e9, result.peak_cluster_bytes / 1e9, result.metrics.eviction_count,
              result.metrics.moved_task_count);
-  fmt::print("fault_count={} attempt_count={} rerun_count={} rerun_share={:.4f} repeated_work_share={:.4f}\n",
-             fault_count, status.attempt_count(), status.rerun_count(), status.rerun_seconds() / status.task_seconds(),
-             std::max(0.0, 1 - workload.cpu_seconds / cluster.work_cpu_seconds));
+  fmt::print(
+      "fault_count={} attempt_count={} backup_count={} rerun_count={} rerun_share={:.4f} repeated_work_share={:.4f}\n",
+      fault_count, status.attempt_count(), status.backup_count(), status.rerun_count(),
+      status.rerun_seconds() / status.task_seconds(),
+      std::max(0.0, 1 - workload.cpu_seconds / cluster.work_cpu_seconds));
   fmt::print("scheduler_cpu_s={:.3f} longest_turn_ms={:.1f} background_cpu_s={:.3f} journal_mb={:.1f} step_count={}\n",
              result.scheduler_cpu.turn_seconds, result.scheduler_cpu.longest_turn_seconds * 1e3,
              result.scheduler_cpu.background_seconds, result.journal_bytes / 1e6, result.step_count);

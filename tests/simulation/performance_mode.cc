@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "job/job_file.h"
+#include "simulation/backup_scenario.h"
 #include "simulation/disk_demand.h"
 #include "simulation/fault_file.h"
 #include "simulation/performance_figures.h"
@@ -153,7 +154,8 @@ int run_performance_mode(const PerformanceOptions& options) {
     fmt::print(stderr, "{}\n", compiled.status().ToString());
     return 2;
   }
-  Scenario scenario = build_scenario(options, options.has_store ? add_store(*compiled->graph) : compiled->graph);
+  const auto graph = options.speculates ? add_speculation(*compiled->graph, 1) : compiled->graph;
+  Scenario scenario = build_scenario(options, options.has_store ? add_store(*graph) : graph);
   if (const absl::Status status =
           options.fault_path.empty() ? absl::OkStatus() : read_fault_file(options.fault_path, scenario);
       !status.ok()) {

@@ -48,6 +48,7 @@ struct PerformanceOptions {
   double scheduler_outage_seconds = 5;
   double timeout_seconds = 100'000;
   double status_interval_seconds = 0;
+  bool speculates = false;
   bool has_store = false;
   bool is_checked = false;
   bool is_traced = false;

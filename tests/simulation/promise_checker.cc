@@ -17,7 +17,9 @@ PromiseChecker::PromiseChecker(World& world)
                   const TaskIndex producer = job.graph.get_producer(id.object);
                   const TaskRow& row = job.journaled.tasks[producer];
                   const bool is_dropped = job.hold_time && row.committed_attempt != id.attempt;
-                  return (row.state != TaskState::kAssigned && !is_dropped) || row.attempt_count != id.attempt;
+                  const bool is_current =
+                      id.attempt == row.get_attempt() || (id.attempt == row.attempt_count && row.has_backup());
+                  return (row.state != TaskState::kAssigned && !is_dropped) || !is_current;
                 }),
       contact_times_(world.workers.size()),
       lease_deadlines_(world.workers.size()),
@@ -43,9 +45,10 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
   const AttemptId id = from_proto(assign.id());
   JobHistory& job = get_job(id.job);
   const TaskRow& row = job.journaled.tasks[id.task];
-  // An assignment may be in transit when its job becomes held.
-  SIMULATION_EXPECT(!job.is_live() || ((row.state == TaskState::kAssigned || job.dropped_tasks.contains(id.task)) &&
-                                       row.attempt_count == id.attempt),
+  // An assignment may be in transit when its job becomes held, or when it is dropped in favour of another attempt.
+  const bool is_assigned =
+      (row.state == TaskState::kAssigned || job.dropped_tasks.contains(id.task)) && row.attempt_count == id.attempt;
+  SIMULATION_EXPECT(!job.is_live() || is_assigned || job.is_dropped(id),
                     "promise 5: w{} starts {}, which the journal does not assign", worker, id);
   const auto [entry, is_new] =
       job.attempts[id.task].try_emplace(id.attempt, AttemptHistory{worker, replicas_.get_worker_id(worker)});
@@ -54,7 +57,7 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
   for (size_t index = 0; index < inputs.size(); ++index) attempt.inputs[assign.input_objects(index)] = inputs[index];
   add_absent_inputs(job, id.task, attempt);
   check_inputs(id);
-  check_memory(id, assign.spec());
+  if (!job.is_dropped(id)) check_memory(id, assign.spec());
   running_attempts_[worker].insert(id);
   check_single_execution(id.job, id.task);
 }
@@ -73,7 +76,7 @@ void PromiseChecker::check_inputs(const AttemptId& id) {
       SIMULATION_EXPECT(job.may_omit_input(id.task, input), "promise 3: {} runs without object={}", id, input);
     }
   }
-  SIMULATION_EXPECT(job.journaled.tasks[id.task].is_partial == is_partial,
+  SIMULATION_EXPECT(job.journaled.tasks[id.task].is_partial == is_partial || job.is_dropped(id),
                     "{} has is_partial={}, unlike its journal record", id, is_partial);
 }
 
@@ -86,10 +89,13 @@ void PromiseChecker::check_memory(const AttemptId& id, const pb::TaskSpec& spec)
 }
 
 void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {
-  const auto executing_count = std::ranges::count_if(get_job(job).attempts[task], [&](const auto& entry) {
-    return entry.second.has_processes && world_.get_time() < lease_deadlines_[entry.second.worker];
+  const JobHistory& history = get_job(job);
+  const auto executing_count = std::ranges::count_if(history.attempts[task], [&](const auto& entry) {
+    return entry.second.has_processes && world_.get_time() < lease_deadlines_[entry.second.worker] &&
+           !history.is_dropped({job, task, entry.first});
   });
-  SIMULATION_EXPECT(executing_count <= 1, "promise 5: two attempts of job={} task={} run at once", job, task);
+  SIMULATION_EXPECT(executing_count <= (history.journaled.tasks[task].has_backup() ? 2 : 1),
+                    "promise 5: two attempts of job={} task={} run at once", job, task);
 }
 
 void PromiseChecker::observe_lease(uint32_t worker, TimeUs deadline) {
@@ -160,8 +166,11 @@ void PromiseChecker::observe_result(const ObjectId& id, const ObjectContent& con
 
 void PromiseChecker::check_cleanup() {
   world_.events.schedule_action(kSecond, [this] { check_cleanup(); });
-  for (const auto& [id, job] : jobs_) {
-    if (job.is_live()) continue;
+  for (auto& [id, job] : jobs_) {
+    if (job.is_live()) {
+      check_dropped_attempts(job);
+      continue;
+    }
     check_store_cleanup(job);
     for (const auto& machine : world_.workers) {
       const TimeUs start_time = std::max(*job.end_time, replicas_.get_recovery_time(machine->index));

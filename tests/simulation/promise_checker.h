@@ -104,6 +104,12 @@ class PromiseChecker : public Observer {
   // Returns the largest size for which healthy workers can hold the two copies of an output of `job` with rerun=never.
   uint64_t find_protecting_disk(const JobHistory& job) const;
 
+  // backup_checks.cc.
+  // Call after a record of `task` that has a backup attempt, or that follows one with it.
+  void check_backup_change(JobHistory& job, TaskIndex task, const TaskRow& previous);
+  // Checks that the dropped attempts of the live `job` have ended, and that their outputs are gone.
+  void check_dropped_attempts(JobHistory& job);
+
   // skip_checks.cc.
   // Adds the inputs that a starting attempt does not get, and that no failure explains, as absent ones.
   void add_absent_inputs(const JobHistory& job, TaskIndex task, AttemptHistory& attempt) const;

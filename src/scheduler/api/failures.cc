@@ -24,7 +24,7 @@ std::string describe_consequence(const Job& job, const pb::AttemptReport& report
     return is_last && std::ranges::any_of(job.journaled.events, is_task_failure) ? "failed" : "";
   }
   const std::optional<TaskIndex> task = job.graph->find_task(report.task_name());
-  if (!task || job.get_row(*task).attempt_count != report.attempt()) return "";
+  if (!task || job.get_row(*task).get_attempt() != report.attempt()) return "";
   const TaskRow& row = job.get_row(*task);
   if (row.state == TaskState::kFailed) return row.is_cancelled() ? "" : "failed";
   if (!job.is_live() || !job.tasks[*task].is_delayed) return "";

@@ -146,11 +146,15 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
                                                  : "its outputs cannot be recomputed, and wait for their second copy");
   } else {
     const WorkerEntry& worker = core.get_worker(row.worker);
-    details->add_explanation(fmt::format("attempt {} is assigned to worker {}", row.attempt_count, worker.get_name()));
+    details->add_explanation(fmt::format("attempt {} is assigned to worker {}", row.get_attempt(), worker.get_name()));
+    if (row.has_backup()) {
+      details->add_explanation(fmt::format("attempt {} is its backup on worker {}", row.attempt_count,
+                                           core.get_worker(row.backup_worker).get_name()));
+    }
     if (job.background_processes.contains(task)) {
       details->add_explanation("its command has exited, and it waits for " + job.background_processes.at(task));
     }
-    to_proto(AttemptId{job.get_id(), task, row.attempt_count}, details->mutable_running_attempt());
+    to_proto(AttemptId{job.get_id(), task, row.get_attempt()}, details->mutable_running_attempt());
     details->set_worker_address(worker.data_address);
   }
   if (!job.is_live()) return;
@@ -161,7 +165,7 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
   if (row.state == TaskState::kPending && job.tasks[task].is_delayed) {
     const TimeUs delay_us = job.graph->get_settings(task).get_retry_delay_us(row.failure_count);
     return details->add_explanation(fmt::format("it waits for its retry_delay of {} after attempt {}",
-                                                format_duration(delay_us), row.attempt_count));
+                                                format_duration(delay_us), row.get_attempt()));
   }
   if (row.state == TaskState::kPending && job.is_deferred_rerun(task)) {
     return details->add_explanation("its rerun waits until the workers have reported after the scheduler's restart");

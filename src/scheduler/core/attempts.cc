@@ -7,6 +7,7 @@
 #include "protocol/attempt_exit.h"
 #include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
+#include "scheduler/core/backups.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
 #include "scheduler/core/digests.h"
@@ -26,11 +27,12 @@ namespace {
 // After this many, errors of the worker count as failures of the task, which is then their likely cause.
 constexpr uint32_t kMaxWorkerErrors = 10;
 
-// Returns the attempt if `id` is the current one of its task and is assigned to `worker`.
+// Returns the attempt if `id` is assigned to `worker`.
 Attempt* find_attempt(const State& state, WorkerEntry& worker, const pb::AttemptId& id) {
   const auto entry = worker.attempts.find(make_key(id.job(), id.task()));
   if (entry == worker.attempts.end()) return nullptr;
-  return state.get_job(entry->first).get_row(id.task()).attempt_count == id.attempt() ? &entry->second : nullptr;
+  const TaskRow& row = state.get_job(entry->first).get_row(id.task());
+  return row.get_attempt_on(worker.index) == id.attempt() ? &entry->second : nullptr;
 }
 
 // An import has none, so it cannot be the cause of a worker's exit.
@@ -47,7 +49,7 @@ void requeue_task(State& state, Job& job, TaskIndex task, TaskRow row) {
 
 void requeue_unstarted_task(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.get_row(task);
-  --row.attempt_count;
+  if (row.later_attempt_count == 0) --row.attempt_count;  // The number of a dropped backup is never used again.
   requeue_task(state, job, task, row);
 }
 
@@ -124,7 +126,7 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   // After a commit, the run time of that attempt stays, because estimates are derived from it.
   if (!row.has_committed()) record_usage(job, report, &row);
   const std::string cause =
-      fmt::format("attempt {} on worker {}: {}", row.attempt_count, worker.get_name(), describe_exit(exit));
+      fmt::format("attempt {} on worker {}: {}", row.get_attempt(), worker.get_name(), describe_exit(exit));
   ++state.metrics.failed_attempt_count;
   add_attempt_report(state, job, task, worker, report);
   add_job_event(state, job, "attempt_failed", task, cause);
@@ -268,14 +270,19 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   row.worker = worker.index;
   row.is_partial = has_partial_inputs(job, task);
   ++row.attempt_count;
+  row.backup_count = row.later_attempt_count = 0;
   update_task(state, job, task, row);
-  register_attempt(state, job, task, worker, reserved_bytes);
-  ++state.metrics.attempt_count;
   state.stall = {};
   job.stall.exhausted_at = 0;
   job.stall.has_failed_search = false;
   job.stall.note.clear();
+  send_attempt(state, job, task, worker, reserved_bytes);
+}
 
+void send_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
+  const TaskRow& row = job.get_row(task);
+  register_attempt(state, job, task, worker, reserved_bytes);
+  ++state.metrics.attempt_count;
   pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());
   build_attempt_spec(job, task, assign->mutable_spec(), assign->mutable_input_objects());
@@ -298,7 +305,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
 
 void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
   worker.attempts.at(job.get_key(task)).is_retracted = false;
-  if (job.get_row(task).is_revoked) return send_kill(state, job, task, false);
+  if (job.get_row(task).is_revoked) return send_kill(state, worker, job.get_key(task), false);
   if (!has_all_inputs(job, task, worker)) retract_attempt(state, worker, job.get_key(task));
 }
 
@@ -330,6 +337,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   if (attempt == nullptr) return;  // The worker forgets the attempt with the DropJob that crossed this report.
   Job& job = *state.find_live_job(report.id().job());
   const TaskIndex task = report.id().task();
+  if (!decide_concurrent_attempts(state, job, worker, report)) return;
   if (const std::optional<pb::AttemptFinished> failure = reject_changed_import(job, task, report))
     return handle_attempt_finished(state, worker, *failure);
   std::vector<uint64_t> sizes;
@@ -413,6 +421,7 @@ void review_deferred_reports(State& state) {
 
 void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
   Job& job = state.get_job(attempt_key);
+  if (drop_concurrent_attempt(state, job, get_index(attempt_key), worker, "the worker has not received it")) return;
   unregister_attempt(state, job, get_index(attempt_key), worker);
   requeue_unstarted_task(state, job, get_index(attempt_key));
 }
@@ -420,13 +429,14 @@ void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
 void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool counts_against_task) {
   Job& job = state.get_job(attempt_key);
   const TaskIndex task = get_index(attempt_key);
+  if (drop_concurrent_attempt(state, job, task, worker, "the worker is lost")) return;
   const Attempt& attempt = worker.attempts.at(attempt_key);
   TaskRow row = job.get_row(task);
   const TimeUs started_at = attempt.started_at;
   counts_against_task &= has_command(job, task) && attempt.started_at != 0 && attempt.deferred_report == nullptr;
   unregister_attempt(state, job, task, worker);
   add_job_event(state, job, "worker_lost", task,
-                fmt::format("attempt {} was lost with worker {}", row.attempt_count, worker.get_name()));
+                fmt::format("attempt {} was lost with worker {}", row.get_attempt(), worker.get_name()));
   if (counts_against_task) {
     record_interruption(state, job, task, worker.last_heard_at - started_at);
     // A worker that has announced its exit was not taken down by surprise.

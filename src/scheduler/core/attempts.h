@@ -7,6 +7,8 @@ namespace handoff {
 
 // Requires that `task` is ready, and that `worker` has its inputs and `reserved_bytes` of free space.
 void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes);
+// Registers the latest attempt in the row of `task`, and sends it to `worker`.
+void send_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes);
 // Derives from the row of `task` where it has failed, and whether it must run alone.
 void restore_failure_history(const State& state, Job& job, TaskIndex task);
 // Enters the assigned `task` in the tables of `worker`.

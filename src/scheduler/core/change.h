@@ -11,6 +11,7 @@ struct Change {
     kJobEnded,             // With a kJobStarted after it, the job has a new serial order.
     kTaskChanged,          // Its state or its readiness.
     kTaskCommitted,        // On `worker`. Its command ran for `duration_us`, and `delay_us` passed beside that.
+    kAttemptOvertaken,     // It ran on `worker` for `duration_us`. That on `source` has succeeded within `delay_us`.
     kObjectAvailable,      // Job::can_prefetch or Object::is_available has become true.
     kDownloadAdvanced,     // `worker` has received `bytes` from `source` in `duration_us`.
     kDownloadFinished,     // Likewise. `source` may be kClientSource or kNone.

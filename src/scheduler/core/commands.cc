@@ -1,6 +1,7 @@
 #include "scheduler/core/commands.h"
 
 #include "scheduler/core/attempts.h"
+#include "scheduler/core/backups.h"
 #include "scheduler/core/preloads.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
@@ -15,6 +16,10 @@ bool is_half_empty(const WorkerEntry& worker) {
   uint64_t used_bytes = worker.used_bytes;
   for (const auto& [key, attempt] : worker.attempts) used_bytes -= attempt.is_guessed ? attempt.reserved_bytes : 0;
   return used_bytes < worker.capacity_bytes / 2;
+}
+
+bool has_space(const State& state, const WorkerEntry& worker, uint64_t bytes) {
+  return bytes <= estimate_free_bytes(state, worker) && worker.used_bytes <= worker.capacity_bytes;
 }
 
 }  // namespace
@@ -49,10 +54,30 @@ Refusal Commands::assign_task(Key task_key, WorkerIndex worker_index) {
   if (!has_all_inputs(*job, task, *worker)) return Refusal::kMissingInput;
   if (!is_admitted(task_key)) return Refusal::kNotAdmitted;
   const uint64_t reserved_bytes = get_reservation_bytes(*job, task, *worker);
-  if (reserved_bytes > estimate_free_bytes(state_, *worker) || worker->used_bytes > worker->capacity_bytes) {
-    return Refusal::kNoSpace;
-  }
+  if (!has_space(state_, *worker, reserved_bytes)) return Refusal::kNoSpace;
   start_attempt(state_, *job, task, *worker, reserved_bytes);
+  return Refusal::kNone;
+}
+
+bool Commands::can_have_backup(Key task) const {
+  const Job* job = find_task_job(task);
+  return job != nullptr && handoff::can_have_backup(state_, *job, get_index(task));
+}
+
+// Admission books nothing for a backup. It holds its space only while another attempt runs, and so causes no stall.
+Refusal Commands::assign_backup(Key task_key, WorkerIndex worker_index) {
+  WorkerEntry* worker = find_worker(worker_index);
+  if (worker == nullptr || is_paused() || !can_have_backup(task_key)) return Refusal::kInvalid;
+  Job& job = state_.get_job(task_key);
+  const TaskIndex task = get_index(task_key);
+  if (!state_.is_usable(*worker) || !worker->can_fit(job.get_demand(task)) || !worker->can_take_attempt() ||
+      worker->attempts.contains(task_key))
+    return Refusal::kInvalid;
+  if (job.is_throttled(task)) return Refusal::kThrottled;
+  if (!has_all_inputs(job, task, *worker)) return Refusal::kMissingInput;
+  const uint64_t reserved_bytes = get_reservation_bytes(job, task, *worker);
+  if (!has_space(state_, *worker, reserved_bytes)) return Refusal::kNoSpace;
+  start_backup(state_, job, task, *worker, reserved_bytes);
   return Refusal::kNone;
 }
 

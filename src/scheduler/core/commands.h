@@ -26,6 +26,11 @@ class Commands {
 
   // Starts an attempt on a worker that has the task's inputs.
   Refusal assign_task(Key task, WorkerIndex worker);
+  // Starts a second attempt of a running task with `speculate`, on another worker that has its inputs. The first of
+  // the two to succeed ends the other.
+  Refusal assign_backup(Key task, WorkerIndex worker);
+  // Whether assign_backup could succeed for some worker.
+  bool can_have_backup(Key task) const;
   // Makes an assigned task pending again, unless its command has started by the time that the worker hears of it.
   bool retract_task(Key task);
   // Starts a download, or gives one another source, which may be kStoreSource. A copy that is not durable costs no

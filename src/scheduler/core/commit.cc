@@ -60,7 +60,7 @@ void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex 
     }
     propagate_staleness(state, job, consumer);
   }
-  if (row.state == TaskState::kAssigned) revoke_attempt(state, job, consumer);
+  if (row.state == TaskState::kAssigned) revoke_all_attempts(state, job, consumer);
 }
 
 // How a report differs from the task's last commit.
@@ -200,7 +200,7 @@ void commit_outputs(State& state, Job& job, TaskIndex task, TaskRow row, WorkerE
     invalidate_sent_digests(job, task);
     add_job_event(state, job, "output_changed", task,
                   fmt::format("{} changed {}{} outputs, such as {}; committed consumers {}",
-                              worker == nullptr ? "its skip" : fmt::format("attempt {}", row.attempt_count),
+                              worker == nullptr ? "its skip" : fmt::format("attempt {}", row.get_attempt()),
                               changes.has_new_presence ? "which outputs are present, and so " : "",
                               changed_outputs.size(), job.graph->get_object_name(changed_outputs.front()),
                               !keeps_consumers         ? "rerun"
@@ -228,7 +228,7 @@ void commit_outputs(State& state, Job& job, TaskIndex task, TaskRow row, WorkerE
   update_task(state, job, task, row, outputs);
   for (const ObjectIndex output : job.get_outputs(task)) {
     if (changes.has_new_presence) update_availability(state, job, output);
-    if (!job.is_absent(output)) add_output_replica(state, job, output, *worker, row.attempt_count);
+    if (!job.is_absent(output)) add_output_replica(state, job, output, *worker, row.committed_attempt);
   }
   if (is_rollback_in_progress) propagate_staleness(state, job, task);
   if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);  // An ancestor may have failed meanwhile.

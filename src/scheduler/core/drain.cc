@@ -105,9 +105,7 @@ void check_drain(State& state, WorkerEntry& worker) {
     // Without such an attempt, the drain and the job would wait for each other.
     if (frees_replicas && attempt.assigned_at >= worker.drain_deadline) continue;
     if (!frees_replicas) retract_attempt(state, worker, key);
-    if (worker.drain_deadline != 0 && state.now >= worker.drain_deadline) {
-      revoke_attempt(state, state.get_job(key), get_index(key));
-    }
+    if (worker.drain_deadline != 0 && state.now >= worker.drain_deadline) revoke_attempt(state, worker, key);
   }
   if (!worker.attempts.empty() || state.may_have_unprocessed_loss() || state.stall.is_last_resort ||
       has_storage_work(state, worker))

@@ -50,7 +50,7 @@ void exclude_source(State& state, WorkerEntry& worker) {
   WorkerHealth& health = worker.health;
   exclude_worker(state, worker, Exclusion::kUnreachable, get_exclusion_duration(state, health.unreachable_count),
                  fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
-  for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
+  for (const Key key : worker.list_attempts()) revoke_attempt(state, worker, key);
   record_reachability(state, worker, true);
   ++health.unreachable_count;
   unlist_replicas(state, worker);

@@ -19,6 +19,7 @@ void close_task(State& state, Job& job, TaskIndex task) {
     return mark_saved(state, job, task);
   if (job.get_row(task).state == TaskState::kSaving) discard_unsaved_outputs(state, job, task);
   TaskRow row = job.get_row(task);
+  row.backup_worker = kNone;
   row.is_revoked = !row.has_committed() || row.is_stale;
   row.state = row.is_revoked ? TaskState::kFailed : TaskState::kDone;
   update_task(state, job, task, row);

@@ -95,6 +95,8 @@ absl::Status check_job(const State& state, const Job& job) {
     HANDOFF_REQUIRE(
         row.state != TaskState::kAssigned || state.get_worker(row.worker).attempts.contains(job.get_key(task)),
         "task={}", task);
+    HANDOFF_REQUIRE(!row.has_backup() || state.get_worker(row.backup_worker).attempts.contains(job.get_key(task)),
+                    "task={}", task);
   }
   return absl::OkStatus();
 }
@@ -114,6 +116,10 @@ absl::Status check_worker(const State& state, const WorkerEntry& worker) {
   for (const auto& [key, attempt] : worker.attempts) {
     used_bytes += attempt.reserved_bytes;
     slot_count += attempt.slot_count;
+    const TaskRow& row = state.get_job(key).get_row(get_index(key));
+    HANDOFF_REQUIRE(
+        row.state == TaskState::kAssigned && (row.worker == worker.index) != (row.backup_worker == worker.index),
+        "worker={} task={}", worker.index, get_index(key));
   }
   HANDOFF_REQUIRE(worker.used_bytes == used_bytes, "worker={}", worker.index);
   HANDOFF_REQUIRE(worker.used_slots == slot_count, "worker={}", worker.index);

@@ -92,6 +92,7 @@ void count_task(Job& job, TaskIndex task, int sign) {
   add(array.task_count, 1);
   add(array.failed_count, row.state == TaskState::kFailed && !row.is_cancelled() ? 1 : 0);
   add(array.running_count, row.state == TaskState::kAssigned ? 1 : 0);
+  add(array.running_count, row.has_backup() ? 1 : 0);  // max_concurrent limits attempts.
   if (row.state == TaskState::kDone && row.is_skipped()) {
     add(job.counts.skipped_task_count, 1);
     add(array.skipped_count, 1);

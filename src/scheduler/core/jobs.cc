@@ -317,6 +317,7 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   status.set_adopted_task_count(journaled.takeover.task_count());
   status.set_attempt_count(job.counts.attempt_count - journaled.takeover.task_count());
   summarize_uploads(job, /*is_ending=*/false, &status);
+  status.set_backup_count(job.totals.backup_count());
   status.set_rerun_count(job.counts.rerun_count);
   status.set_bytes_written(job.totals.bytes_written());
   *status.mutable_unreproduced_fingerprints() = job.totals.unreproduced_fingerprints();

@@ -117,7 +117,8 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
   JournaledJob& job = entry->second->journaled;
   switch (record.kind_case()) {
     case pb::JournalRecord::kTask:
-      return std::max(record.task().worker(), record.task().committed_worker()) <= state.workers.size() &&
+      return std::max({record.task().worker(), record.task().committed_worker(), record.task().backup_worker()}) <=
+                 state.workers.size() &&
              job.apply_task(record.task());
     case pb::JournalRecord::kDelivery:
       if (record.delivery().object() >= job.objects.size()) return false;
@@ -364,7 +365,7 @@ void add_attempt_report(State& state, const Job& job, TaskIndex task, const Work
       pb::LogRecord& log = *record.mutable_log();
       log.set_job(job.get_id());
       log.set_task_name(job.graph->get_task_name(task));
-      log.set_attempt(job.get_row(task).attempt_count);
+      log.set_attempt(finished.id().attempt());
       log.set_stdout_log(exit.stdout_tail());
       log.set_stderr_log(exit.stderr_tail());
     });
@@ -373,7 +374,7 @@ void add_attempt_report(State& state, const Job& job, TaskIndex task, const Work
     record.mutable_report()->set_job(job.get_id());
     pb::AttemptReport* report = record.mutable_report()->mutable_report();
     report->set_task_name(job.graph->get_task_name(task));
-    report->set_attempt(job.get_row(task).attempt_count);
+    report->set_attempt(finished.id().attempt());
     report->set_worker(worker.get_name());
     *report->mutable_exit() = exit;
     truncate_logs(report->mutable_exit());

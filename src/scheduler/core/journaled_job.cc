@@ -84,6 +84,9 @@ void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskReco
   record->set_output_bytes(row.output_bytes);
   record->set_min_disk_bytes(row.min_disk_bytes);
   record->set_has_receipt(row.has_receipt);
+  record->set_backup_worker(row.backup_worker + 1);
+  record->set_backup_count(row.backup_count);
+  record->set_later_attempt_count(row.later_attempt_count);
 }
 
 void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
@@ -108,6 +111,7 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
                           .committed_attempt = record.committed_attempt(),
                           .worker = record.worker() - 1,
                           .committed_worker = record.committed_worker() - 1,
+                          .backup_worker = record.backup_worker() - 1,
                           .run_time_ms = record.run_time_ms(),
                           .failure_count = record.failure_count(),
                           .rerun_count = record.rerun_count(),
@@ -120,6 +124,8 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
                           .is_revoked = record.is_revoked(),
                           .memory_step = static_cast<uint16_t>(record.memory_step()),
                           .has_receipt = record.has_receipt(),
+                          .backup_count = static_cast<uint8_t>(record.backup_count()),
+                          .later_attempt_count = static_cast<uint8_t>(record.later_attempt_count()),
                           .cpu_time_us = record.cpu_time_us(),
                           .peak_memory_bytes = record.peak_memory_bytes(),
                           .output_bytes = record.output_bytes(),

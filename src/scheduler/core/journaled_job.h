@@ -39,10 +39,11 @@ inline constexpr uint32_t kSkipAttempt = UINT32_MAX;
 inline bool is_open(TaskState state) { return state < TaskState::kDone; }
 
 struct TaskRow {
-  uint32_t attempt_count = 0;            // Also the number of the current attempt.
+  uint32_t attempt_count = 0;            // Also the number of the latest attempt.
   uint32_t committed_attempt = 0;        // Stays set while the task is reopened for a rerun.
   WorkerIndex worker = kNone;            // Of the current or last attempt. In state kDone, of the committed one.
   WorkerIndex committed_worker = kNone;  // Of the committed attempt, once a rerun has replaced `worker`.
+  WorkerIndex backup_worker = kNone;     // It has the latest attempt, beside the current one. See backups.h.
   uint32_t run_time_ms = 0;
   uint32_t failure_count = 0;
   uint32_t rerun_count = 0;
@@ -54,13 +55,20 @@ struct TaskRow {
   bool is_stale = false;    // An input changed after the commit, so the outputs are invalid.
   bool is_revoked = false;  // The current attempt must not commit.
   // These and `run_time_ms` are of the committed attempt, or else of the last failed one.
-  uint16_t memory_step = 0;  // Its `next_memory_step` at its start.
-  bool has_receipt = false;  // As in pb::TaskRecord.
+  uint16_t memory_step = 0;         // Its `next_memory_step` at its start.
+  bool has_receipt = false;         // As in pb::TaskRecord.
+  uint8_t backup_count = 0;         // Since the task was last pending.
+  uint8_t later_attempt_count = 0;  // The part of those that was assigned after the current attempt.
   uint64_t cpu_time_us = 0;
   uint64_t peak_memory_bytes = 0;
   uint64_t output_bytes = 0;
   uint64_t min_disk_bytes = 0;  // An attempt ran out of disk with less for its outputs.
 
+  // Returns the number of the current or last attempt, which is that on `worker`.
+  uint32_t get_attempt() const { return attempt_count - later_attempt_count; }
+  // Requires that the task has an attempt on the worker `index`.
+  uint32_t get_attempt_on(WorkerIndex index) const { return index == backup_worker ? attempt_count : get_attempt(); }
+  bool has_backup() const { return backup_worker != kNone; }
   // Whether consumers may have seen the outputs.
   bool has_committed() const { return committed_attempt != 0 && state != TaskState::kSaving; }
   // Whether its last commit was made without a worker, because of absent inputs. A rollback may have reopened it.

@@ -34,7 +34,7 @@ class Policy {
   virtual std::string describe_zone(const WorkerEntry& worker) const { return worker.zone_name; }
   // Says why a ready task waits, or why an assigned one is where it is.
   virtual std::string explain_task(const Job& /*job*/, TaskIndex /*task*/) const { return {}; }
-  // Sets the ETAs of a running job and of its arrays, as far as they are known.
+  // Sets the ETAs of a running job and of its arrays, as far as they are known, and its stragglers.
   virtual void add_etas(const Job& /*job*/, pb::JobStatus* /*status*/) const {}
   // Returns the ready tasks that fit no connected worker: their count, and one of them.
   virtual std::pair<size_t, TaskIndex> count_unfit_tasks(const Job& /*job*/) const { return {0, kNone}; }

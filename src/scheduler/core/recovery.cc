@@ -251,7 +251,7 @@ void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
       continue;
     }
     if (is_assigned) {
-      revoke_attempt(state, job, next);
+      revoke_all_attempts(state, job, next);
       continue;
     }
     TaskRow row = job.get_row(next);
@@ -276,7 +276,7 @@ void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
   update_task(state, job, task, row, outputs);
   review_inputs(state, job, task);
   add_job_event(state, job, "attempt_failed", task,
-                fmt::format("the outputs of attempt {} were dropped before they {}", row.attempt_count,
+                fmt::format("the outputs of attempt {} were dropped before they {}", row.get_attempt(),
                             job.can_rerun(task) ? "were synced" : "had two copies"));
 }
 

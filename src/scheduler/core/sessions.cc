@@ -154,7 +154,7 @@ void reconcile_attempts(State& state, WorkerEntry& worker, const pb::Hello& hell
   for (const pb::AttemptId& id : hello.attempts()) reported_ids.insert(from_proto(id));
   for (const Key key : worker.list_attempts()) {
     const AttemptId id = {get_job_id(key), get_index(key),
-                          state.get_job(key).journaled.tasks[get_index(key)].attempt_count};
+                          state.get_job(key).get_row(get_index(key)).get_attempt_on(worker.index)};
     if (is_restarted) {
       lose_attempt(state, worker, key, true);
     } else if (reported_ids.contains(id)) {
@@ -180,7 +180,8 @@ bool has_journaled_bytes(const Job& job, const pb::InventoryEntry& entry) {
 // Whether `id` is an output of an attempt that the worker resumes. It is listed only if that attempt commits.
 bool is_uncommitted_output(const Job& job, const WorkerEntry& worker, const pb::ObjectId& id) {
   const TaskIndex producer = job.graph->get_producer(id.object());
-  return worker.attempts.contains(job.get_key(producer)) && job.get_row(producer).attempt_count == id.attempt();
+  return worker.attempts.contains(job.get_key(producer)) &&
+         job.get_row(producer).get_attempt_on(worker.index) == id.attempt();
 }
 
 // Whether `entry` claims to be a durable download of an output that is not saved yet, and its sync was never reported.
@@ -344,8 +345,9 @@ void restore_sessions(State& state) {
     for (TaskIndex task = 0; task < job->tasks.size(); ++task) {
       const TaskRow& row = job->get_row(task);
       if (row.state != TaskState::kAssigned) continue;
-      register_attempt(state, *job, task, state.get_worker(row.worker),
-                       estimate_max_disk_bytes(*job, task).value_or(0));
+      const uint64_t reserved_bytes = estimate_max_disk_bytes(*job, task).value_or(0);
+      register_attempt(state, *job, task, state.get_worker(row.worker), reserved_bytes);
+      if (row.has_backup()) register_attempt(state, *job, task, state.get_worker(row.backup_worker), reserved_bytes);
     }
   }
   set_rerun_deferral(state, state.is_in_grace_period());

@@ -1,5 +1,6 @@
 #include "scheduler/core/tasks.h"
 
+#include "scheduler/core/backups.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/missing_objects.h"
@@ -69,6 +70,8 @@ void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std
   const TaskRow previous = job.get_row(task);
   HANDOFF_CHECK(is_legal_transition(previous.state, row.state), "task={} changes from state {} to {}", task,
                 static_cast<int>(previous.state), static_cast<int>(row.state));
+  HANDOFF_CHECK(!row.has_backup() || (row.state == TaskState::kAssigned && !row.is_revoked),
+                "task={} keeps its backup attempt in state {}", task, static_cast<int>(row.state));
   count_task(job, task, -1);
   book_task(state, job, task, -1);
   commit_record(state, [&](pb::JournalRecord& record) {
@@ -177,23 +180,33 @@ void release_holds(State& state, Job& job, uint32_t component) {
   entry.has_holds = false;
 }
 
-void send_kill(State& state, const Job& job, TaskIndex task, bool only_if_queued) {
-  const TaskRow& row = job.get_row(task);
-  pb::KillAttempt* kill = state.outbox.add_message(state.get_worker(row.worker))->mutable_kill_attempt();
-  to_proto(AttemptId{job.get_id(), task, row.attempt_count}, kill->mutable_id());
+void send_kill(State& state, WorkerEntry& worker, Key attempt_key, bool only_if_queued) {
+  const TaskIndex task = get_index(attempt_key);
+  const uint32_t attempt = state.get_job(attempt_key).get_row(task).get_attempt_on(worker.index);
+  pb::KillAttempt* kill = state.outbox.add_message(worker)->mutable_kill_attempt();
+  to_proto(AttemptId{get_job_id(attempt_key), task, attempt}, kill->mutable_id());
   kill->set_only_if_queued(only_if_queued);
 }
 
 void retract_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
   if (std::exchange(worker.attempts.at(attempt_key).is_retracted, true)) return;
-  send_kill(state, state.get_job(attempt_key), get_index(attempt_key), true);
+  send_kill(state, worker, attempt_key, true);
 }
 
-void revoke_attempt(State& state, Job& job, TaskIndex task) {
+void revoke_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
+  Job& job = state.get_job(attempt_key);
+  const TaskIndex task = get_index(attempt_key);
+  if (drop_concurrent_attempt(state, job, task, worker, "it is revoked")) return;
   TaskRow row = job.get_row(task);
   if (std::exchange(row.is_revoked, true)) return;
   update_task(state, job, task, row);
-  send_kill(state, job, task, false);
+  send_kill(state, worker, attempt_key, false);
+}
+
+void revoke_all_attempts(State& state, Job& job, TaskIndex task) {
+  const TaskRow& row = job.get_row(task);
+  if (row.has_backup()) revoke_attempt(state, state.get_worker(row.backup_worker), job.get_key(task));
+  revoke_attempt(state, state.get_worker(row.worker), job.get_key(task));
 }
 
 }  // namespace handoff

@@ -25,8 +25,10 @@ void release_holds(State& state, Job& job, uint32_t component);
 
 // Asks the worker to end the attempt unless its command has started.
 void retract_attempt(State& state, WorkerEntry& worker, Key attempt_key);
-// Kills the current attempt of `task` and bars it from committing. The task is pending once the worker confirms.
-void revoke_attempt(State& state, Job& job, TaskIndex task);
-void send_kill(State& state, const Job& job, TaskIndex task, bool only_if_queued);
+// Kills the attempt and bars it from committing. Unless it has another, the task is pending once the worker confirms.
+void revoke_attempt(State& state, WorkerEntry& worker, Key attempt_key);
+// Requires that `task` is assigned.
+void revoke_all_attempts(State& state, Job& job, TaskIndex task);
+void send_kill(State& state, WorkerEntry& worker, Key attempt_key, bool only_if_queued);
 
 }  // namespace handoff

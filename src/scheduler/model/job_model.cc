@@ -143,10 +143,12 @@ Priority JobModel::get_priority(TaskIndex task, uint32_t rank) const {
   return static_cast<Priority>(std::clamp<double>(latest_position, kMinPosition, rank)) * (Priority{1} << 32) + rank;
 }
 
+double JobModel::get_deviation(TaskIndex task) const { return std::sqrt(get_class(task).get_variance()); }
+
 // The more a class's run times vary, or the more an attempt has overrun, the longer it is likely to go on.
 double JobModel::estimate_remaining_seconds(TaskIndex task, double elapsed_seconds) const {
   constexpr double kMaxShare = 0.6;
-  const double deviation = has_sample(task) ? std::sqrt(get_class(task).get_variance()) : kMaxShare;
+  const double deviation = has_sample(task) ? get_deviation(task) : kMaxShare;
   const double excess_seconds = elapsed_seconds - get_run_seconds(task);
   return std::max(-excess_seconds,
                   std::min(std::max(deviation * elapsed_seconds, excess_seconds), kMaxShare * elapsed_seconds));

@@ -39,6 +39,12 @@ class JobModel {
 
   double get_run_seconds(TaskIndex task) const { return run_seconds_[task]; }
   double get_cpu_seconds(TaskIndex task) const { return get_run_seconds(task) * job_.graph->get_settings(task).cpus; }
+  // Like get_run_seconds, but no unfinished attempt raises it. This and the next require has_sample.
+  double get_sampled_seconds(TaskIndex task) const {
+    return factors_[task] * get_class(task).seconds / get_class(task).sample_count;
+  }
+  // The standard deviation of the logarithms of the run times in the task's class.
+  double get_deviation(TaskIndex task) const;
   // For an attempt that has run for `elapsed_seconds`.
   double estimate_remaining_seconds(TaskIndex task, double elapsed_seconds) const;
   // The time for which the task's processes use a core, which is less than its run time if they wait.

@@ -13,6 +13,7 @@
 #include "scheduler/policy/preloads.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/replication.h"
+#include "scheduler/policy/stragglers.h"
 #include "scheduler/policy/transfers.h"
 #include "scheduler/policy/zone_survey.h"
 
@@ -71,6 +72,7 @@ class DefaultPolicy : public Policy {
     // Copies can wait, so they get only what the dispatch leaves of its budget.
     const WorkBudget dispatch_budget = state_.make_budget(WorkBudget::kDispatch);
     dispatch_tasks(state_, import_pacer_);
+    if (is_tick) stragglers_.handle_tick();
     const bool has_due_copies = replicator_.request_copies(dispatch_budget);
     start_transfers(state_);
     if (state_.dispatch_workers.empty() && unplaced_tasks_.empty()) planner_.start_plan();
@@ -108,6 +110,7 @@ class DefaultPolicy : public Policy {
 
   void add_etas(const Job& job, pb::JobStatus* status) const override {
     if (const JobState* entry = state_.find_job(job.get_id())) policy::add_etas(state_, *entry, status);
+    stragglers_.describe_stragglers(job, status);
   }
 
   std::pair<size_t, TaskIndex> count_unfit_tasks(const Job& job) const override {
@@ -256,6 +259,8 @@ class DefaultPolicy : public Policy {
         start_regression_if_due(job);
         return replicator_.handle_commit(job, index);
       }
+      case Change::kAttemptOvertaken:
+        return stragglers_.handle_overtaken_attempt(job, change);
       case Change::kObjectAvailable:
         return handle_available_object(state_, job, index);
       case Change::kReplicaRemoved:
@@ -394,6 +399,7 @@ class DefaultPolicy : public Policy {
   PolicyState state_;
   ZoneSurvey zone_survey_{state_};
   ImportPacer import_pacer_{state_};
+  Stragglers stragglers_{state_};
   Replicator replicator_;
   Planner planner_;
   absl::btree_set<JobId> changed_jobs_;     // They have deferred tasks, and one of their attempts has ended.
