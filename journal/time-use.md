@@ -141,3 +141,36 @@ The model of risk, the waves and the recovered homes were tuned in the simulator
 no CPU time and a link is never slow. On one-core machines every copied byte competes with the tasks. Half of `full` on 32 workers writes
 490 GB, which one machine's single disk and shared cores cannot show. So: is the new code slower than 0.5.0 without faults, and when five workers and the
 scheduler lose power, do its copies save more than they cost? This is the smallest cluster for which there is a goal, and its runs rehearse the one on 400.
+
+### The first answer: no gain
+
+Commit `c6de5f77` alternated with 0.5.0 on the same machines, and always ran first. Every result was verified, and no surviving worker kept a file. Five workers
+lost power for good after 22, 42, 62, 62 and 105 s, and the scheduler for 3 s after 82 s.
+
+| Workload | Seconds: new | 0.5.0 | Moved, GB: new | 0.5.0 | Reruns: new | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| `joint` on 16, two seeds | 23.8, 22.8 | 22.0, 21.9 | 20.1, 17.0 | 17.8, 17.5 | 0 | 0 |
+| Half of `full` on 32 | 135 | 129 | 279 | 286 | 0 | 0 |
+| The same with the losses | 177 | 165 | 317 | 304 | 1,119 | 1,175 |
+
+The new code lost all four pairs, by 4 to 8%. Without faults its cores waited during transfers for 8.2% of the time instead of 5.5%, and were busy for 95.5 s instead of 92.8.
+The simulator shows no difference (144.7 against 144.4 s, four seeds). On one machine both make nearly the same system calls, except for 2.4 mounts per task, which
+gave every task a constant working directory.
+
+**Where the repeats come from.** Of 947 repeated aligners, 301 had run on a lost machine. Nearly all others followed the loss of 43 calls, each of which reads pieces of aligners
+from all over its batch. A call's output is a thousandth of what its loss costs, so it should have had a copy. In the simulator, the copies of 115 of 141 unprotected calls had been
+requested, and waited behind the inputs of tasks, because a copy had its producer's priority. The costs there were fitted to these runs: 3.8 CPU seconds per GB at each end of a transfer, and 0.6 to store.
+
+| Simulated change, mean of three seeds | Seconds | Moved per byte | Reruns |
+|---|--:|--:|--:|
+| None | 174.6 | 0.566 | 687 |
+| Copies keep their space from a value of 10 instead of 500 | 174.8 | 0.561 | 689 |
+| That, and a quarter of the price of congestion | 175.4 | 0.566 | 633 |
+| A value of 30, and no price of congestion | 179.1 | 0.582 | 627 |
+| A value of 10, and a tenth of the price for a copy to the consumer's home | 178.8 | 0.574 | 855 |
+| Copies go first | 173.0 | 0.565 | 616 |
+| That, a value of 30 and a quarter of the price of congestion | 175.1 | 0.569 | 430 |
+
+My guess was that full disks refused the copies, and it was wrong. Even a third fewer reruns gain no time, because on these machines a copied byte costs as much as four written ones.
+The last row also made `joint` with losses 3 to 4% slower. The run without faults takes 145 s, and the losses take 10% of the capacity, so no protection could bring 174.6 s below 161.
+**Copies therefore cannot give 0.80 times the makespan of 0.5.0.** That needs a lower cost per byte, and [page-cache.md](page-cache.md) has what was tried for it.
