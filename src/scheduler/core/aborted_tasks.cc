@@ -12,7 +12,7 @@ void AbortedTasks::fail_tasks(State& state) {
     const TaskIndex task = get_index(entry.first);
     TaskRow row = job->get_row(task);
     if (row.state == TaskState::kAssigned) {
-      revoke_attempt(state, *job, task);
+      revoke_all_attempts(state, *job, task);
       return false;
     }
     if (row.state != TaskState::kPending) return true;
