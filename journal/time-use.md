@@ -157,8 +157,8 @@ The new code lost all four pairs, by 4 to 8%. Without faults its cores waited du
 The simulator shows no difference (144.7 against 144.4 s, four seeds). On one machine both make nearly the same system calls, except for 2.4 mounts per task, which
 gave every task a constant working directory.
 
-**Where the repeats come from.** Of 947 repeated aligners, 301 had run on a lost machine. Nearly all others followed the loss of 43 calls, each of which reads pieces of aligners
-from all over its batch. A call's output is a thousandth of what its loss costs, so it should have had a copy. In the simulator, the copies of 115 of 141 unprotected calls had been
+**Where the repeats come from.** Of 947 repeated aligners, 301 had run on a lost machine. Nearly all others followed the loss of 42 calls, each of which reads pieces of aligners
+from all over its batch. A copy of a call's output costs under a hundredth of its loss, so it should have had one. In the simulator, the copies of 115 of 141 unprotected calls had been
 requested, and waited behind the inputs of tasks, because a copy had its producer's priority. The costs there were fitted to these runs: 3.8 CPU seconds per GB at each end of a transfer, and 0.6 to store.
 
 | Simulated change, mean of three seeds | Seconds | Moved per byte | Reruns |
