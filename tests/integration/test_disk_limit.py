@@ -11,6 +11,7 @@ import pytest
 from harness import make_wait_command, wait_until
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+EPOLL_WAIT_NUMBERS = {"x86_64": "232", "aarch64": "22"}
 
 
 @pytest.mark.parametrize(
@@ -130,6 +131,17 @@ def test_limit_holds_while_the_worker_is_stopped(start_cluster, tmp_path):
     assert wait_for_outcome(cluster, 1) == "disk_full"
 
 
+def stop_thread_if_idle(thread_id):
+    """Stops the thread only in epoll_wait, because elsewhere it may hold a lock that the other threads need."""
+    ptrace = ctypes.CDLL(None).ptrace
+    assert ptrace(PTRACE_SEIZE, thread_id, None, None) == ptrace(PTRACE_INTERRUPT, thread_id, None, None) == 0
+    os.waitpid(thread_id, 0)
+    if Path(f"/proc/{thread_id}/syscall").read_text().split()[0] == EPOLL_WAIT_NUMBERS[os.uname().machine]:
+        return True
+    ptrace(PTRACE_DETACH, thread_id, None, None)
+    return False
+
+
 def test_limit_holds_while_the_event_loop_gets_no_cpu_time(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease", "600s"])
     main_thread = cluster.start_worker("--disk-limit", "20MB").process.pid
@@ -140,15 +152,13 @@ def test_limit_holds_while_the_event_loop_gets_no_cpu_time(start_cluster, tmp_pa
     cluster.submit([{"name": "t", "command": command, "disk": "1MB"}])
     wait_until((tmp_path / "leader").exists)
     leader_path = Path("/proc", (tmp_path / "leader").read_text().strip())
-    ptrace = ctypes.CDLL(None).ptrace
-    assert ptrace(PTRACE_SEIZE, main_thread, None, None) == ptrace(PTRACE_INTERRUPT, main_thread, None, None) == 0
-    os.waitpid(main_thread, 0)
+    wait_until(lambda: stop_thread_if_idle(main_thread), "the event loop is stopped")
     try:
         (tmp_path / "stopped").touch()
         wait_until(lambda: not leader_path.exists())
         assert 15 <= int((tmp_path / "megabytes").read_text()) <= 20
     finally:
-        ptrace(PTRACE_DETACH, main_thread, None, None)
+        ctypes.CDLL(None).ptrace(PTRACE_DETACH, main_thread, None, None)
     assert wait_for_outcome(cluster, 1) == "disk_full"
 
 

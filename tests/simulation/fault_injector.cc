@@ -122,9 +122,11 @@ void FaultInjector::inject_fault(const Fault& fault) {
       return scheduler_.pause_process(fault.duration_us);
     case FaultKind::kSchedulerCrash:
     case FaultKind::kSchedulerPowerLoss:
+      scheduler_.delay_next_restore(fault.magnitude);
       scheduler_.stop_process(fault.kind == FaultKind::kSchedulerPowerLoss);
       return scheduler_.schedule_start(fault.duration_us);
     case FaultKind::kSchedulerFailover:
+      scheduler_.delay_next_restore(fault.magnitude);
       return scheduler_.depose_leader(fault.duration_us);
     case FaultKind::kSchedulerPartition:
       return block_both_ways(kSchedulerNode, kAnyNode);

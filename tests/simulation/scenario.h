@@ -113,6 +113,7 @@ enum class FaultKind : uint8_t {
   kDrain,              // A worker gets SIGTERM; a new one starts `duration_us` after its exit.
   kDrainRequest,       // Likewise, by a client's request.
   kSchedulerPause,
+  // After the next three, `magnitude` is the argument of SchedulerHost::delay_next_restore.
   kSchedulerCrash,      // Connections are reset; a suffix of the unsynced journal records is lost.
   kSchedulerPowerLoss,  // Likewise, but connections stay half-open.
   kSchedulerFailover,   // Another member of a group takes over; see SchedulerHost::depose_leader.

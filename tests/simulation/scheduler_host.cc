@@ -64,11 +64,18 @@ void SchedulerHost::start_process() {
     graph_reference_counts_[token] = 1;
     return graphs_[token] = stored_graphs.at(token);
   };
-  handle_event([&] { expect_ok(scheduler_->start(world_.random.draw_bits() | 1, load_graph), "start"); });
+  const auto start = [&] { expect_ok(scheduler_->start(world_.random.draw_bits() | 1, load_graph), "start"); };
+  const TimeUs max_restore_delay_us = std::exchange(max_restore_delay_us_, 0);
+  if (max_restore_delay_us == 0) {
+    handle_event(start);
+  } else {
+    restoring_sessions_ = scheduler_->copy_sessions();
+    update_time();
+    start();
+  }
   if (scenario_.invariant_check_period > 0) check_invariants();
   world_.network.listen(process_, [this](Socket& socket) { accept_socket(socket); });
-  process_->schedule_periodic_action(Scheduler::kTickIntervalUs,
-                                     [this] { handle_event([this] { scheduler_->handle_tick(); }); });
+  restoring_sessions_ ? start_restore(max_restore_delay_us) : start_ticks();
 }
 
 void SchedulerHost::stop_process(bool is_power_loss) {
@@ -114,6 +121,10 @@ void SchedulerHost::discard_process() {
   scheduler_.reset();
   sockets_.clear();
   backlog_.clear();
+  restoring_sessions_.reset();
+  inputs_during_restore_.clear();
+  waiting_hellos_.clear();
+  hello_backlog_until_ = 0;
   pending_turns_.clear();
   turn_ = {};
 }
@@ -133,7 +144,7 @@ void SchedulerHost::delay_reports(TimeUs max_delay_us, TimeUs duration_us) {
 }
 
 void SchedulerHost::handle_local_request(const pb::ClientRequest& request) {
-  if (scheduler_ && process_->is_running())
+  if (scheduler_ && process_->is_running() && !restoring_sessions_)
     handle_event([&] { scheduler_->handle_client_request(next_connection_++, request); });
 }
 
@@ -153,12 +164,13 @@ void SchedulerHost::accept_socket(Socket& socket) {
   const ConnectionId connection = next_connection_++;
   sockets_[connection] = &socket;
   socket.on_frame = [this, connection, node = socket.get_peer_node()](const std::string& payload) {
-    if (node == kClientNode) return receive_client_request(connection, payload);
+    if (node == kClientNode) return run_after_restore([=, this] { receive_client_request(connection, payload); });
     receive_worker_frame(connection, node - kFirstWorkerNode, payload);
   };
   socket.on_close = [this, connection, node = socket.get_peer_node()] {
-    if (node == kClientNode) return handle_close(connection);
-    queue_report([this, connection] { handle_close(connection); });
+    if (node == kClientNode) return run_after_restore([=, this] { handle_close(connection); });
+    for (WaitingHello& hello : waiting_hellos_) hello.has_closed |= hello.connection == connection;
+    run_after_restore([=, this] { queue_report([=, this] { handle_close(connection); }); });
   };
 }
 
@@ -184,8 +196,11 @@ void SchedulerHost::queue_report(Action action) {
 void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worker, const std::string& payload) {
   pb::WorkerFrame frame;
   SIMULATION_EXPECT(frame.ParseFromString(payload), "the scheduler cannot parse a frame of w{}", worker);
-  // This host handles a Hello at once, and the scheduler then ignores the heartbeats that precede the Welcome.
-  if (frame.session_epoch() == 0 && frame.messages(0).has_heartbeat()) return;
+  // Once the scheduler has a Hello, it ignores the heartbeats that precede the Welcome.
+  if (frame.session_epoch() == 0 && frame.messages(0).has_heartbeat())
+    return acknowledge_early(connection, frame.messages(0).heartbeat().sent_at_us(), /*is_heartbeat=*/true);
+  if (frame.messages(0).has_hello() && queue_hello(connection, worker, frame)) return;
+  if (restoring_sessions_) return run_after_restore([=, this] { receive_worker_frame(connection, worker, payload); });
   if (frame.messages(0).has_hello() || (world_.get_time() >= backlog_until_ && backlog_.empty())) {
     return handle_worker_frame(connection, worker, frame);
   }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -34,8 +35,11 @@ class SchedulerHost {
   void pause_process(TimeUs duration_us);
   void delay_journal(TimeUs max_delay_us, TimeUs duration_us);
   void delay_reports(TimeUs max_delay_us, TimeUs duration_us);
+  // The next process restores its jobs for up to `max_delay_us`, and Hello frames wait until twice that after its
+  // start.
+  void delay_next_restore(TimeUs max_delay_us) { max_restore_delay_us_ = max_delay_us; }
 
-  // Handles `request` at once and discards the reply. No effect unless a process runs.
+  // Handles `request` at once and discards the reply. No effect unless a process runs and has restored its jobs.
   void handle_local_request(const pb::ClientRequest& request);
 
   // Null while no process runs.
@@ -50,6 +54,25 @@ class SchedulerHost {
     SchedulerTurn turn;
   };
 
+  struct WaitingHello {
+    ConnectionId connection = 0;
+    uint32_t worker = 0;
+    TimeUs time = 0;
+    pb::WorkerFrame frame;
+    bool has_closed = false;
+  };
+
+  // scheduler_restore.cc.
+  void start_restore(TimeUs max_delay_us);
+  // Runs `action` at once unless a restore is in progress.
+  void run_after_restore(Action action);
+  void start_ticks();
+  // Returns false, without an effect, if the Hello need not wait.
+  bool queue_hello(ConnectionId connection, uint32_t worker, const pb::WorkerFrame& frame);
+  // Answers a waiting Hello or a heartbeat that follows it, and renews the lease of a journaled session.
+  void acknowledge_early(ConnectionId connection, TimeUs sent_at_us, bool is_heartbeat);
+
+  // scheduler_host.cc.
   void start_process();
   // Makes a random prefix of the pending turns durable, and returns their frames.
   std::vector<OutgoingFrame> commit_random_prefix();
@@ -92,6 +115,7 @@ class SchedulerHost {
   TimeUs max_journal_delay_us_ = 0;
   TimeUs backlog_until_ = 0;
   TimeUs max_report_delay_us_ = 0;
+  TimeUs max_restore_delay_us_ = 0;
 
   // The process.
   std::shared_ptr<Process> process_;
@@ -101,6 +125,10 @@ class SchedulerHost {
   std::map<ConnectionId, uint64_t> worker_ids_;
   std::set<ConnectionId> ignored_connections_;  // The scheduler has closed them.
   std::deque<Action> backlog_;
+  std::optional<JournaledSessions> restoring_sessions_;  // Set during a slow restore.
+  std::vector<Action> inputs_during_restore_;
+  std::deque<WaitingHello> waiting_hellos_;
+  TimeUs hello_backlog_until_ = 0;
   ConnectionId next_connection_ = 1;
   SchedulerTurn turn_;
   std::deque<PendingTurn> pending_turns_;

@@ -5,6 +5,8 @@
 #include "simulation/fault_injector.h"
 #include "simulation/promise_checker.h"
 #include "simulation/store_scenario.h"
+#include "simulation/worker_host.h"
+#include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
 namespace {
@@ -54,7 +56,14 @@ void PromiseChecker::observe_export(uint32_t, const pb::ExportResults& request) 
 
 void PromiseChecker::check_store_order(const pb::StoreCopy& order) {
   const JobHistory& job = get_job(order.id().job());
-  const bool is_stable = world_.scenario.faults.empty() && !job.scenario.may_exceed_disks &&
+  // The disks are sized for the whole fleet, so the first workers to join may run short of space.
+  const auto is_half_full = [](const auto& machine) {
+    const WorkerHost* host = machine->get_host();
+    return host && 2 * host->store.get_stored_bytes() > machine->settings.disk_limit_bytes;
+  };
+  const bool lacks_space_until_join = !std::ranges::all_of(first_lease_times_, &std::optional<TimeUs>::has_value) &&
+                                      std::ranges::any_of(world_.workers, is_half_full);
+  const bool is_stable = world_.scenario.faults.empty() && !job.scenario.may_exceed_disks && !lacks_space_until_join &&
                          std::ranges::all_of(world_.scenario.workers,
                                              [](const WorkerSettings& worker) { return worker.time_limit_us == 0; });
   SIMULATION_EXPECT(!is_stable || job.get_rerun_mode(job.graph.get_producer(order.id().object())) == RerunMode::kNever,

@@ -140,5 +140,19 @@ TEST(RiskTest, TaskThatOutlastsItsEstimateReachesAWorkerOnWhichItCanEnd) {
   EXPECT_LE(run_job(text, scenario).job_statuses.at(0).attempt_count(), 102);
 }
 
+// Only a worker in the first sixth of its time can end the long task.
+TEST(RiskTest, TaskThatOutlastsItsEstimateReachesAWorkerInALongQueue) {
+  std::string text;
+  for (int index = 0; index < 600; ++index)
+    text += make_task(fmt::format("step/{}", index), index == 30 ? 500 : 20, "");
+  Scenario scenario = {.drain_timeout_us = 2 * kSecond};
+  for (int index = 0; index < 40; ++index) {
+    scenario.workers.push_back({.start_time = std::max(0, index - 5) * 100 * kSecond,
+                                .time_limit_us = std::min(index + 1, 6) * 100 * kSecond,
+                                .is_ephemeral = true});
+  }
+  EXPECT_LE(run_job(text, scenario).job_statuses.at(0).attempt_count(), 600 + 30);
+}
+
 }  // namespace
 }  // namespace handoff::simulation
