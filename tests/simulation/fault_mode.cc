@@ -16,6 +16,7 @@
 #include "simulation/hold_scenario.h"
 #include "simulation/protection_mode.h"
 #include "simulation/random_scenario.h"
+#include "simulation/restart_scenario.h"
 #include "simulation/simulation.h"
 #include "simulation/store_scenario.h"
 
@@ -65,6 +66,7 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
   if (options.holds_jobs) add_held_jobs(scenario);
   if (options.has_store || options.exports_results) add_storage(scenario, options.exports_results);
   if (options.speculates) add_stragglers(scenario);
+  if (options.has_slow_restarts) add_slow_restarts(scenario);
   if (options.is_traced) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);  // An abort must not lose the end of the trace.
     print_scenario(scenario);

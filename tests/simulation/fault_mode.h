@@ -20,7 +20,8 @@ struct FaultModeOptions {
   bool has_optional_outputs = false;    // See JobFeatures.
   bool has_store = false;               // See store_scenario.h, as for the next.
   bool exports_results = false;
-  bool speculates = false;  // See backup_scenario.h.
+  bool speculates = false;         // See backup_scenario.h.
+  bool has_slow_restarts = false;  // See restart_scenario.h.
   bool is_traced = false;
 };
 

@@ -32,6 +32,8 @@ void add_fault_options(CLI::App& command, FaultModeOptions& options) {
   command.add_flag("--store", options.has_store, "Jobs have a store, which has faults too");
   command.add_flag("--exports", options.exports_results, "Like --store, and workers export the results");
   command.add_flag("--speculate", options.speculates, "Most tasks have speculate = true, and some attempts hang");
+  command.add_flag("--slow-restarts", options.has_slow_restarts,
+                   "The scheduler restarts, and its restore may outlast a lease");
   command.add_flag("--hold", options.holds_jobs, "Jobs fail with hold_on_failure, and corrected jobs take over");
   command.add_flag("--trace", options.is_traced, "Print the scenario, and every message, record, event and effect");
 }
