@@ -23,11 +23,7 @@ JobModel::JobModel(const Job& job)
   }
   // Before any task has run, only the sizes of uploads can tell tasks apart.
   next_sample_count_ = job.graph->get_uploads().size() > 1 ? 0 : 2;
-  if (job.counts.attempt_count == 0) return;
-  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
-    if (job.get_row(task).has_committed() && !job.is_upload(task) && !job.get_row(task).is_skipped())
-      add_sample(task, job.get_row(task).run_time_ms / 1e3);
-  }
+  if (job.counts.attempt_count == 0) next_sampled_task_ = job.tasks.size();
 }
 
 double JobModel::ClassSamples::get_variance() const {
@@ -113,25 +109,51 @@ void JobModel::set_factors(std::vector<float> factors) {
   is_outdated_ = true;
 }
 
-void JobModel::refresh(TimeUs now, double cluster_cpus) {
+void JobModel::start_refresh(TimeUs now, double cluster_cpus) {
   constexpr double kPausePerTaskUs = 2;
   constexpr double kPausePerEdgeUs = 0.1;
   const JobPlan& plan = *job_.plan;
-  for (ClassSamples& samples : classes_) samples.planned_seconds = compute_run_seconds(samples);
-  double cpu_seconds = 0;
-  for (const TaskIndex task : std::views::reverse(plan.task_order)) {
+  unrefreshed_task_count_ = plan.task_order.size();
+  refreshed_cpu_seconds_ = 0;
+  cluster_cpus_ = cluster_cpus;
+  is_outdated_ = false;
+  next_refresh_at_ =
+      now + static_cast<TimeUs>(kPausePerTaskUs * static_cast<double>(plan.task_order.size()) +
+                                kPausePerEdgeUs * static_cast<double>(plan.task_consumers.values.size()));
+}
+
+bool JobModel::continue_refresh(int64_t row_count) {
+  constexpr int64_t kRowsPerSample = 8;
+  constexpr int64_t kEdgesPerRow = 16;
+  const JobPlan& plan = *job_.plan;
+  for (TaskIndex& task = next_sampled_task_; task < job_.tasks.size(); ++task, --row_count) {
+    if (row_count <= 0) return false;
+    const TaskRow& row = job_.get_row(task);
+    // A task that has committed since the model was made has its sample.
+    if (!row.has_committed() || job_.is_upload(task) || row.is_skipped() ||
+        !std::isnan(task_samples_.log_seconds[task]))
+      continue;
+    add_sample(task, row.run_time_ms / 1e3);
+    row_count -= kRowsPerSample;
+  }
+  if (unrefreshed_task_count_ == 0) return true;
+  if (unrefreshed_task_count_ == plan.task_order.size()) {
+    for (ClassSamples& samples : classes_) samples.planned_seconds = compute_run_seconds(samples);
+    is_outdated_ = false;
+  }
+  while (unrefreshed_task_count_ > 0) {
+    if (row_count <= 0) return false;
+    const TaskIndex task = plan.task_order[--unrefreshed_task_count_];
     run_seconds_[task] = factors_[task] * static_cast<float>(get_class(task).planned_seconds);
     float level = 0;
     for (const TaskIndex consumer : plan.task_consumers[task]) level = std::max(level, bottom_levels_[consumer]);
     bottom_levels_[task] = level + static_cast<float>(get_run_seconds(task));
-    cpu_seconds += get_cpu_seconds(task);
+    refreshed_cpu_seconds_ += get_cpu_seconds(task);
+    row_count -= 1 + std::ssize(plan.task_consumers[task]) / kEdgesPerRow;
   }
-  const auto task_count = static_cast<double>(plan.task_order.size());
-  tasks_per_second_ = cluster_cpus * task_count / std::max(cpu_seconds, kMinRunSeconds);
-  is_outdated_ = false;
-  next_refresh_at_ =
-      now + static_cast<TimeUs>(kPausePerTaskUs * task_count +
-                                kPausePerEdgeUs * static_cast<double>(plan.task_consumers.values.size()));
+  tasks_per_second_ =
+      cluster_cpus_ * static_cast<double>(plan.task_order.size()) / std::max(refreshed_cpu_seconds_, kMinRunSeconds);
+  return true;
 }
 
 Priority JobModel::get_priority(TaskIndex task, uint32_t rank) const {

@@ -16,7 +16,8 @@ struct RunTimeResidual {
   double precision = 0;  // The inverse of its variance. 0: the class has too few samples.
 };
 
-// Run times, bottom levels and priorities change only in `refresh`, so that sums and ordered sets of them stay valid.
+// Run times, bottom levels and priorities change only in continue_refresh, after which the caller updates its sums and
+// ordered sets of them.
 class JobModel {
  public:
   // `job` must outlive the model.
@@ -28,14 +29,17 @@ class JobModel {
   void add_lower_bound(TaskIndex task, double seconds);
   void mark_outdated() { is_outdated_ = true; }
   bool is_outdated() const { return is_outdated_; }
-  // Keeps the time in `refresh` to a small share.
+  // Keeps the time in continue_refresh to a small share.
   bool is_refresh_due(TimeUs now) const { return is_outdated_ && now >= next_refresh_at_; }
   bool is_regression_due() const { return !is_regression_running_ && overall_.sample_count >= next_sample_count_; }
   // Returns the argument of predict_run_time_factors. No other regression is due until `set_factors` gets the result.
   TaskSamples start_regression();
   void set_factors(std::vector<float> factors);
-  // Linear in the job.
-  void refresh(TimeUs now, double cluster_cpus);
+  // Starts to recompute the estimates of all tasks. A refresh that is in progress starts again.
+  void start_refresh(TimeUs now, double cluster_cpus);
+  // Visits about `row_count` tasks and edges, and returns whether the refresh is complete. The first refresh also adds
+  // the samples of the tasks that had committed before the model was made.
+  bool continue_refresh(int64_t row_count);
 
   double get_run_seconds(TaskIndex task) const { return run_seconds_[task]; }
   double get_cpu_seconds(TaskIndex task) const { return get_run_seconds(task) * job_.graph->get_settings(task).cpus; }
@@ -94,6 +98,10 @@ class JobModel {
   std::vector<float> bottom_levels_;
   uint32_t next_sample_count_ = 0;  // With this many samples, the next regression is due.
   double tasks_per_second_ = 0;
+  TaskIndex next_sampled_task_ = 0;    // Earlier commits of the tasks before it have been sampled.
+  size_t unrefreshed_task_count_ = 0;  // The first ones of the serial order, which the current refresh visits last.
+  double refreshed_cpu_seconds_ = 0;   // Of the others.
+  double cluster_cpus_ = 0;            // At the start of that refresh.
   bool is_regression_running_ = false;
   bool is_outdated_ = true;
   TimeUs next_refresh_at_ = 0;

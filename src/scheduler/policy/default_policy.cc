@@ -148,9 +148,15 @@ class DefaultPolicy : public Policy {
   bool add_tasks(JobState& job, JobStart& start) {
     constexpr int64_t kRowsPerQueuedTask = 4;
     const std::vector<TaskIndex>& order = job.job.plan->task_order;
+    if (start.added_task_count == 0) {
+      if (!job.model.continue_refresh(get_scan_row_count(state_.core.get_options()))) return false;
+      start_regression_if_due(job);
+    }
     for (int64_t row_count = get_scan_row_count(state_.core.get_options()); start.added_task_count < order.size();) {
       if (row_count <= 0) return false;
       const TaskIndex task = order[start.added_task_count++];
+      // A change may have queued it before the first estimates.
+      if (job.tasks[task].stage != Stage::kNone) refresh_task(state_, job, task);
       update_task(job, task);
       const bool is_done = job.job.get_row(task).state == TaskState::kDone;
       if (is_done) replicator_.handle_commit(job, task);
@@ -179,11 +185,10 @@ class DefaultPolicy : public Policy {
     JobState& job = *(state_.jobs[id] = std::make_unique<JobState>(*core_job));
     import_pacer_.add_job(*core_job);
     job.started_at = state_.core.get_time();
-    job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
+    job.model.start_refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
     JobStart start = {.recovery = std::make_unique<HomeRecovery>(state_, job)};
     job.accepts_claims = add_tasks(job, start) && !has_run(job.job);
     if (!job.accepts_claims) starting_jobs_[id] = std::move(start);
-    start_regression_if_due(job);
   }
 
   void start_regression_if_due(JobState& job) {
@@ -315,7 +320,7 @@ class DefaultPolicy : public Policy {
     absl::erase_if(state_.outdated_jobs, [&](JobId id) {
       JobState& job = *state_.find_job(id);
       if (!job.model.is_refresh_due(state_.core.get_time()) || !refreshing_jobs_.insert(id).second) return false;
-      job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
+      job.model.start_refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
       job.next_refreshed_task = job.next_reviewed_group = 0;
       job.has_new_work = true;
       return true;
@@ -330,6 +335,7 @@ class DefaultPolicy : public Policy {
   bool apply_estimates(JobState& job) {
     constexpr int64_t kRowsPerInput = 8;
     int64_t row_count = get_scan_row_count(state_.core.get_options());
+    if (!job.model.continue_refresh(row_count)) return false;
     for (TaskIndex& task = job.next_refreshed_task; task < job.tasks.size(); ++task) {
       if (row_count <= 0) return false;
       count_open_task(state_, job, task);
