@@ -41,6 +41,9 @@ bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held
     free_bytes -= admission.capacity_bytes / 5;
   }
   if (admission.future_bytes + bytes <= free_bytes) return true;
+  // The job's need is at most twice its peak. The exact value costs a cache miss per level of the profile and update.
+  if (!job.is_stopped && bytes <= free_bytes && job.booking.profile.is_known_within((free_bytes - bytes) / 2))
+    return true;
 
   const int64_t need_bytes = get_job_need_bytes(job);
   bool is_first = true;
@@ -218,25 +221,25 @@ bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t s
 
 bool is_move_admitted(State& state, uint64_t bytes, WorkerIndex leaving_worker) {
   const AdmissionState& admission = state.admission;
-  int64_t need_bytes = 0;
-  for (const auto& [job_need_bytes, id] : get_started_jobs(state)) {
-    const Job& job = *state.live_jobs.at(id);
-    if (job.counts.open_task_count == 0 || job.is_stopped || !fits_live_worker(state, job, get_front_task(job)))
-      continue;
-    // A stopping worker runs no further task, and no deferral makes the remaining disks large enough.
-    if (leaving_worker == kNone && job_need_bytes > admission.largest_disk_bytes && has_only_timed_drains(state)) break;
-    need_bytes = std::min(job_need_bytes, admission.largest_disk_bytes);
-    break;
-  }
+  const auto& jobs = get_started_jobs(state);
+  const auto first = std::ranges::find_if(jobs, [&](const auto& entry) {
+    const Job& job = *state.live_jobs.at(entry.second);
+    return job.counts.open_task_count > 0 && !job.is_stopped && fits_live_worker(state, job, get_front_task(job));
+  });
+  const int64_t job_need_bytes = first == jobs.end() ? 0 : first->first;
+  const int64_t need_bytes = std::min(job_need_bytes, admission.largest_disk_bytes);
   if (need_bytes == 0 || (leaving_worker == kNone && admission.held_bytes + need_bytes <= admission.capacity_bytes))
     return true;
+  // This runs for each object of a drain, so all workers are visited only if their disks are full.
   uint64_t free_bytes = 0;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
     if (index == leaving_worker || !worker.keeps_replicas()) continue;
     free_bytes += std::min(worker.get_free_bytes(), kMaxDiskBytes);
+    if (free_bytes >= bytes + static_cast<uint64_t>(need_bytes)) return true;
   }
-  return free_bytes >= bytes + static_cast<uint64_t>(need_bytes);
+  // A stopping worker runs no further task, and no deferral makes the remaining disks large enough.
+  return leaving_worker == kNone && job_need_bytes > admission.largest_disk_bytes && has_only_timed_drains(state);
 }
 
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {

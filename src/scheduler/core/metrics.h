@@ -32,8 +32,16 @@ struct SchedulerMetrics {
 // thousands. The unit is that of SchedulerMetrics::get_work_count. A phase leaves the rest on its worklist.
 class WorkBudget {
  public:
-  // Multiples of SchedulerOptions::work_budget. By default, each phase takes up to about 10 ms.
-  enum Phase : uint8_t { kDispatch = 2, kWorkerLoss = 2, kTransfers = 3, kWorklist = 3, kRecovery = 8 };
+  // Multiples of SchedulerOptions::work_budget. By default, each phase takes up to about 10 ms. The recovery of homes
+  // takes about 40 ms, because idle workers wait for its end.
+  enum Phase : uint8_t {
+    kDispatch = 2,
+    kWorkerLoss = 2,
+    kTransfers = 3,
+    kWorklist = 3,
+    kGroupReview = 8,
+    kRecovery = 64
+  };
 
   // `metrics` must outlive the budget.
   WorkBudget(const SchedulerMetrics& metrics, const SchedulerOptions& options, Phase phase)

@@ -22,6 +22,7 @@ class PrefixPeakTree {
 
   void add_value(size_t index, int64_t amount) {
     values_[index] += amount;
+    max_peak_growth_ = std::min(max_peak_growth_ + std::max<int64_t>(amount, 0), kMaxPeakGrowth);
     if (is_dirty_[index / kBlockSize]) return;
     is_dirty_[index / kBlockSize] = true;
     dirty_blocks_.push_back(index / kBlockSize);
@@ -31,11 +32,17 @@ class PrefixPeakTree {
 
   // Returns the largest sum of the first n values for n from 0 to `end`. Requires end <= size.
   int64_t get_peak(size_t end) { return summarize_prefix(end).peak; }
+  // Whether no prefix sum exceeds `limit`, as far as that is known in constant time. It may be false although none
+  // does.
+  bool is_known_within(int64_t limit) const {
+    return max_peak_growth_ < kMaxPeakGrowth && nodes_[1].peak + max_peak_growth_ <= limit;
+  }
   // Returns the sum of the first `end` values.
   int64_t get_sum(size_t end) { return summarize_prefix(end).sum; }
 
  private:
   static constexpr size_t kBlockSize = 16;
+  static constexpr int64_t kMaxPeakGrowth = int64_t{1} << 61;
 
   struct Summary {
     int64_t sum = 0;
@@ -70,6 +77,7 @@ class PrefixPeakTree {
       while ((node /= 2) > 0) nodes_[node] = join_summaries(nodes_[2 * node], nodes_[2 * node + 1]);
     }
     dirty_blocks_.clear();
+    max_peak_growth_ = 0;
   }
 
   size_t block_count_;
@@ -77,6 +85,7 @@ class PrefixPeakTree {
   std::vector<Summary> nodes_;  // A complete binary tree over the blocks, with its root at index 1.
   std::vector<bool> is_dirty_;
   std::vector<size_t> dirty_blocks_;
+  int64_t max_peak_growth_ = 0;  // The sum of the positive updates that `nodes_` lacks, up to kMaxPeakGrowth.
 };
 
 }  // namespace handoff

@@ -429,6 +429,7 @@ class Dispatcher {
 
   bool claim_task(JobState& job, TaskIndex task) {
     constexpr double kOvercommitFactor = 1.4;
+    entry_.awaits_claims |= !job.accepts_claims;
     if (!job.accepts_claims) return false;
     const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
@@ -516,10 +517,13 @@ void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked
     if (idle_order) state.idle_workers.insert(*idle_order);
     entry.idle_order = idle_order;
   }
+  // Its prefetches may have waited for this step.
+  if (!entry.open_sources.empty()) state.request_transfers(worker.index);
 }
 
 // Returns whether the worker has changed a queue.
 bool step_worker(PolicyState& state, ImportPacer& import_pacer, WorkerIndex index) {
+  state.workers[index].awaits_claims = false;
   Dispatcher dispatcher(state, import_pacer, index);
   const bool has_progressed = dispatcher.take_step();
   has_progressed ? state.request_dispatch(index)

@@ -238,7 +238,7 @@ bool is_small_group(PolicyState& state, JobState& job, TaskIndex task) {
 bool review_groups(PolicyState& state, JobState& job, int64_t row_count) {
   constexpr int64_t kRowsPerTask = 4;
   auto& groups = job.claimed_groups;
-  const WorkBudget budget = state.make_budget(WorkBudget::kRecovery);
+  const WorkBudget budget = state.make_budget(WorkBudget::kGroupReview);
   for (auto next = groups.lower_bound(job.next_reviewed_group); next != groups.end();) {
     job.next_reviewed_group = next->first;
     if (row_count <= 0 || budget.is_spent()) return false;

@@ -98,8 +98,9 @@ void remove_waiter(PolicyState& state, const JobState& job, TaskIndex task) {
 void count_open_task(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
   const bool is_open = job.job.get_row(task).state <= TaskState::kAssigned;
-  const double old_seconds =
-      std::exchange(entry.open_seconds, static_cast<float>(is_open ? job.model.get_cpu_seconds(task) : 0));
+  const auto seconds = static_cast<float>(is_open ? job.model.get_cpu_seconds(task) : 0);
+  if (seconds == entry.open_seconds && entry.listed_home == (is_open ? entry.home : kNone)) return;
+  const double old_seconds = std::exchange(entry.open_seconds, seconds);
   job.open_cpu_seconds += entry.open_seconds - old_seconds;
   state.open_cpu_seconds += entry.open_seconds - old_seconds;
   const WorkerIndex old_home = std::exchange(entry.listed_home, is_open ? entry.home : kNone);

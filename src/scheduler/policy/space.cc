@@ -1,5 +1,7 @@
 #include "scheduler/policy/space.h"
 
+#include "scheduler/core/preloads.h"
+
 namespace handoff::policy {
 namespace {
 
@@ -21,6 +23,33 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
     next_use = std::min(next_use, job.model.get_priority(consumer) + (is_queued ? 0 : kPrefetchOffset));
   }
   return next_use;
+}
+
+// Preloads what is_needed_copy and find_next_use read for the first kPreloadBatchSize of `keys`.
+void preload_uses(const PolicyState& state, std::span<const Key> keys) {
+  static constexpr size_t kMaxConsumerCount = 8;
+  struct Use {
+    const JobState* job = nullptr;
+    ObjectIndex object = 0;
+    std::span<const TaskIndex> consumers;
+  };
+  absl::InlinedVector<Use, kPreloadBatchSize> uses;
+  for (const Key key : keys | std::views::take(kPreloadBatchSize)) {
+    const bool has_same_job = !uses.empty() && uses.back().job->job.get_id() == get_job_id(key);
+    uses.push_back({has_same_job ? uses.back().job : &state.get_job(key), get_index(key)});
+    preload_value(uses.back().job->job.objects[get_index(key)]);
+  }
+  for (Use& use : uses) use.consumers = use.job->job.graph->get_consumers(use.object);
+  preload_in_stages(
+      uses,
+      [](const Use& use) {
+        if (!use.consumers.empty()) preload_value(use.consumers.front());
+        preload_value(use.job->risks[use.job->job.graph->get_producer(use.object)].kept_copy_count);
+      },
+      [](const Use& use) {
+        for (const TaskIndex task : use.consumers | std::views::take(kMaxConsumerCount))
+          preload_value(use.job->tasks[task].home);
+      });
 }
 
 // Whether `object` needs all of its complete replicas. Its loss would reopen earlier tasks, which then run one at a
@@ -49,7 +78,7 @@ bool waits_for_earlier_job(const PolicyState& state, const JobState& job) {
 }
 
 // Returns the output bytes of as many waiting tasks before `task` in the serial order as the cluster runs concurrently.
-int64_t estimate_earlier_wave_bytes(const PolicyState& state, JobState& job, TaskIndex task) {
+int64_t estimate_earlier_wave_bytes(const PolicyState& state, const JobState& job, TaskIndex task) {
   const auto bytes = static_cast<double>(job.waiting_output_bytes.get_sum(job.job.get_rank(task)));
   if (bytes == 0) return 0;
   const auto cpus = static_cast<double>(job.waiting_cpus.get_sum(job.job.get_rank(task)));
@@ -129,12 +158,17 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   std::vector<std::pair<Priority, Key>> candidates;
   std::vector<std::pair<EvictionCost, Key>> kept_candidates;  // Replicas of value that no task here needs.
   state.commands.count_lookups(worker.replicas.size() / 8 + inputs.size());
+  std::vector<Key> keys;
   for (const auto& [key, replica] : worker.replicas) {
     if ((replica.is_only_copy && !may_move) || (replica.state == ReplicaState::kDurable && skips_durable) ||
         std::ranges::binary_search(inputs, key))
       continue;
-    if (!replica.is_present() && worker.downloads.at(key).source != kNone) continue;
-    if (replica.is_present() && is_needed_copy(state.get_job(key), get_index(key))) continue;
+    if (replica.is_present() || worker.downloads.at(key).source == kNone) keys.push_back(key);
+  }
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index % kPreloadBatchSize == 0) preload_uses(state, std::span(keys).subspan(index));
+    const Key key = keys[index];
+    if (is_needed_copy(state.get_job(key), get_index(key)) && worker.has_present_replica(key)) continue;
     if (const Job& owner = state.get_job(key).job; owner.objects[get_index(key)].reference_count == 0) {
       const std::optional<EvictionCost> cost = state.core.get_eviction_cost(key, worker);
       if (cost > EvictionCost::kNone) {

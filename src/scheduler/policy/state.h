@@ -8,12 +8,14 @@
 
 #include <deque>
 
+#include "base/populate.h"
 #include "scheduler/core/commands.h"
 #include "scheduler/model/cluster_model.h"
 #include "scheduler/model/job_model.h"
 #include "scheduler/model/risk_model.h"
 #include "scheduler/model/zone_model.h"
 #include "scheduler/policy/min_heap.h"
+#include "scheduler/policy/prefix_sum_tree.h"
 
 namespace handoff::policy {
 
@@ -111,10 +113,11 @@ struct JobState {
       : job(job),
         negated_priority(-int64_t{job.graph->get_priority()}),
         model(job),
-        tasks(job.tasks.size()),
         waiting_output_bytes(job.tasks.size()),
-        waiting_cpus(job.tasks.size()),
-        risks(job.tasks.size()) {}
+        waiting_cpus(job.tasks.size()) {
+    resize_and_populate(tasks, job.tasks.size());
+    resize_and_populate(risks, job.tasks.size());
+  }
 
   const Job& job;
   const int64_t negated_priority;
@@ -127,8 +130,8 @@ struct JobState {
   // Ranks, by stage and, for kThrottled, by array. No set is empty.
   absl::btree_map<std::pair<Stage, uint32_t>, absl::btree_set<uint32_t>> deferred_tasks;
   // By rank, for the ready tasks that wait for a slot, an input or admission.
-  PrefixPeakTree waiting_output_bytes;
-  PrefixPeakTree waiting_cpus;
+  PrefixSumTree waiting_output_bytes;
+  PrefixSumTree waiting_cpus;
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
   std::vector<OutputRisk> risks;         // By task.
   TaskIndex next_refreshed_task = 0;     // The first task to which the model's last refresh has not been applied.
@@ -232,6 +235,7 @@ struct WorkerState {
   float link_share = 0;                 // The share of its busy time for which it downloads in the last plan.
   bool is_usable = false;
   bool needs_dispatch = false;
+  bool awaits_claims = false;  // Its last dispatch has found a task of a job that accepts no claims yet.
   bool is_listed_as_loaded = false;
   bool was_interrupted = false;  // The work budget ended its last pass over `open_sources`.
   bool needs_transfers = false;

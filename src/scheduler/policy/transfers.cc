@@ -55,10 +55,11 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
 
 // A prefetch ties its task to the worker, so it waits while the worker has other work and its link has time to spare.
 // Later plans then know the sizes and the speeds. Nor may it slow a broadcast that ready tasks wait for.
+// A worker that waits for the scheduler only seems idle, and the prefetches of thousands would prolong that wait.
 bool should_delay_prefetches(const PolicyState& state, const WorkerEntry& worker) {
   constexpr float kMaxLinkShare = 0.8;
   const WorkerState& entry = state.workers[worker.index];
-  return (entry.broadcast_count > 0 && entry.fetching_task_count > 0) ||
+  return entry.needs_dispatch || entry.awaits_claims || (entry.broadcast_count > 0 && entry.fetching_task_count > 0) ||
          (worker.used_slots >= worker.cpus && entry.queued_slots > 0 && entry.link_share < kMaxLinkShare) ||
          get_usable_bytes(state, worker) < kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes);
 }
