@@ -183,6 +183,7 @@ class CommandLine {
     add_common_options(&app_);
     add_job_commands();
     add_inspection_commands();
+    add_storage_commands();
     add_cluster_commands();
     add_scheduler_command();
     add_worker_command();
@@ -356,6 +357,19 @@ class CommandLine {
                                 [this] { return run_put(name_, put_file_); });
     put->add_option("NAME", name_, "A declared output of the task")->required();
     put->add_option("FILE", put_file_, "A file, a directory, or - for stdin")->required();
+  }
+
+  void add_storage_commands() {
+    CLI::App* group = app_.add_subcommand("storage", "Read or write one object at a URL")->require_subcommand(1);
+    const auto add_operation = [&](const std::string& name, StorageOperation operation,
+                                   const std::string& description) {
+      add_command(group, name, description, [this, operation] { return run_storage_command(operation, name_); })
+          ->add_option("URL", name_, "An s3://, file:// or, except for write, https:// URL")
+          ->required();
+    };
+    add_operation("read", StorageOperation::kRead, "Copy the object to stdout");
+    add_operation("write", StorageOperation::kWrite, "Create or replace a small object with stdin");
+    add_operation("size", StorageOperation::kSize, "Print the object's size in bytes");
   }
 
   void add_listing(Listing listing, const std::string& name, const std::string& description,

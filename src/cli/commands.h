@@ -121,6 +121,12 @@ CommandResult run_explain_command(const CommonArguments& common, uint32_t job, c
 CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, uint32_t attempt,
                                bool follow);
 
+// ---- storage_commands.cc ----
+
+enum class StorageOperation { kRead, kWrite, kSize };
+
+CommandResult run_storage_command(StorageOperation operation, const std::string& url);
+
 // ---- pool_command.cc ----
 
 CommandResult run_pool_command(const CommonArguments& common, PoolOptions options);

@@ -1,0 +1,35 @@
+// `handoff storage`, which gives scripts the endpoints and the credentials that jobs use.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/file.h"
+#include "cli/commands.h"
+#include "cli/printer.h"
+#include "storage/storage.h"
+
+namespace handoff {
+
+CommandResult run_storage_command(StorageOperation operation, const std::string& url) {
+  HANDOFF_ASSIGN_OR_RETURN(StorageConfig config, load_storage_config(""));
+  const std::shared_ptr<Storage> storage = make_storage(std::move(config));
+  switch (operation) {
+    case StorageOperation::kRead: {
+      const auto print_bytes = [](std::string_view bytes) { return write_all(STDOUT_FILENO, bytes); };
+      HANDOFF_RETURN_IF_ERROR(storage->download_object(url, {}, print_bytes).status());
+      break;
+    }
+    case StorageOperation::kWrite: {
+      HANDOFF_ASSIGN_OR_RETURN(const std::string contents, read_file("/dev/stdin"));
+      HANDOFF_RETURN_IF_ERROR(storage->write_object(url, contents));
+      break;
+    }
+    case StorageOperation::kSize: {
+      HANDOFF_ASSIGN_OR_RETURN(const ObjectInfo info, storage->stat_object(url));
+      print_output(fmt::format("{}\n", info.size_bytes));
+      break;
+    }
+  }
+  return kExitSuccess;
+}
+
+}  // namespace handoff
