@@ -53,6 +53,10 @@ pb::TaskSpec restore_variables_in_wrapper(pb::TaskSpec spec, const pb::AttemptId
 std::string format_container_start(const pb::TaskSpec& spec, const pb::AttemptId& id) {
   const std::string directory = kConstantSandboxPath;
   std::vector<std::string> words = worker::list_container_arguments(spec, format_pinned_image(spec.container()));
+  const auto command_begin = spec.arguments().begin() + spec.wrapper_length();
+  words.insert(words.begin(), spec.arguments().begin(), command_begin);
+  pb::TaskSpec inner_spec;
+  inner_spec.mutable_arguments()->Assign(command_begin, spec.arguments().end());
   // The shell precedes env(1), because it would drop the variables whose names it cannot export.
   words.insert(words.end(),
                {"/bin/sh", "-c", "PATH=" + directory + "/bin:$PATH; exec env -- \"$@\"", "sh",
@@ -63,7 +67,7 @@ std::string format_container_start(const pb::TaskSpec& spec, const pb::AttemptId
   if (const std::optional<std::string> search_path = worker::find_task_variable(spec, "PATH"))
     words.push_back(fmt::format("PATH={}/bin:{}", directory, *search_path));
   std::string text = fmt::format("mkdir -p ../{}\n[ $# -gt 0 ] || set -- {}\nexec",
-                                 fmt::join(worker::kContainerDirectories, " ../"), format_command(spec));
+                                 fmt::join(worker::kContainerDirectories, " ../"), format_command(inner_spec));
   for (const std::string& word : words) text += fmt::format(" {} \\\n ", quote_for_shell(word));
   return text + " \"$@\"\n";
 }

@@ -121,7 +121,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
     container_prefix = list_container_prefix(sandbox);
     for (const std::string& word : container_prefix)
       command.arguments.insert(command.arguments.end() - 1, word.c_str());
-    command.program_paths = {find_container_program().value_or(kContainerProgram)};
+    if (!spec.has_wrapper()) command.program_paths = {find_container_program().value_or(kContainerProgram)};
     command.working_directory = sandbox.get_working_directory();
     // The task's variables describe the container, so only the reaper sets them.
     environment = {{"PWD", command.working_directory}};
@@ -196,9 +196,9 @@ pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessE
   read_logs(sandbox, &exit);
   if (process_exit.exec_error != 0) {
     const pb::TaskSpec& spec = sandbox.get_spec();
-    const std::string program = spec.has_container()       ? kContainerProgram
-                                : spec.arguments().empty() ? ""
-                                                           : spec.arguments(0);
+    const std::string program = spec.has_container() && !spec.has_wrapper() ? kContainerProgram
+                                : spec.arguments().empty()                  ? ""
+                                                                            : spec.arguments(0);
     exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
   } else if (error) {
     exit.set_outcome(error->outcome);

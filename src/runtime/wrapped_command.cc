@@ -56,7 +56,7 @@ bool is_restored_variable(const pb::TaskSpec& spec, const std::string& name) {
 
 // Whether `wrapper` is shell text that ends with `;` or `&&`, so that its own shell starts the reaper.
 bool is_wrapper_a_preamble(const pb::TaskSpec& spec) {
-  if (!has_shell_words(spec, 0)) return false;
+  if (spec.has_container() || !has_shell_words(spec, 0)) return false;
   const std::string& script = spec.arguments(kShellWords.size());
   const std::string text(absl::StripTrailingAsciiWhitespace(script.substr(0, script.rfind("\"$@\""))));
   return text.ends_with(';') || text.ends_with("&&");
@@ -95,12 +95,12 @@ absl::Status create_file(const std::string& path, std::string_view bytes, mode_t
 
 TaskError make_missing_report_error(const pb::TaskSpec& spec, bool has_started, const ProcessExit& exit) {
   const std::string subject =
-      fmt::format("{} exited with code {}", spec.has_container() ? kContainerProgram : "\"wrapper\"", exit.exit_code);
+      fmt::format("{} exited with code {}", spec.has_wrapper() ? "\"wrapper\"" : kContainerProgram, exit.exit_code);
   const pb::Outcome outcome = exit.exit_code == 0 ? pb::OUTCOME_MISSING_OUTPUT : pb::OUTCOME_FAILED;
   if (has_started) return {outcome, subject + " before the command and its background processes had ended"};
   if (spec.has_container())
-    return {outcome,
-            fmt::format("{} and could not start container {}; see stderr", subject, spec.container().location())};
+    return {outcome, fmt::format("{} and {} start container {}; see stderr", subject,
+                                 spec.has_wrapper() ? "did not" : "could not", spec.container().location())};
   return {outcome, fmt::format("{} without running the command. It must execute its arguments, which start with the "
                                "program {}, in the task's working directory and on the worker's machine",
                                subject, reaper::kProgramPath)};

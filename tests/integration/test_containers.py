@@ -181,7 +181,6 @@ def test_submit_refuses_a_missing_image(registry, image, tmp_path):
         ({"container": f"oras://{registry.authority}/tools"}, "takes docker:// or a path"),
         ({"container": "image/etc"}, f"cannot use container image/etc: {image}/etc is a directory without bin/sh"),
         ({"container": True}, '"container" must be'),
-        ({"container": "image", "wrapper": "env"}, 'has both a "wrapper" and a "container"'),
         ({"constant_directory": True, "wrapper": "env"}, 'has both a "wrapper" and a "constant_directory"'),
     ]
     for keys, message in cases:
@@ -242,6 +241,18 @@ def test_cancel_waits_for_no_download_and_unused_image_yields_its_space(
 
     wait_for_removal = f"while ls {worker.directory}/images/*; do sleep 0.1; done"
     cluster.run("run", cluster.write_job([{"name": "large", "command": wait_for_removal, "disk": "40MB"}]))
+
+
+def test_wrapper_runs_outside_the_container(launcher, image, tmp_path, results):
+    wrapper = "[ ! -e /label ]; echo host > from-wrapper &&"
+    (task,) = make_tasks({"t": "cat from-wrapper /label > out/x"}, wrapper=wrapper)
+    (job := tmp_path / "job.jsonl").write_text(f'{{"container": "image"}}\n{json.dumps(task)}')
+    assert 'has a "wrapper", and the job has a default' in run_handoff("validate", job, exit_code=2).stderr
+    job.write_text(json.dumps(task | {"container": "image"}))
+    subprocess.run([*launcher, BINARY, "run", job, "--results", results, "--local", "1"], check=True)
+    run_handoff("reproduce", job, "t", "--directory", tmp_path / "debug")
+    subprocess.run([*launcher, tmp_path / "debug/run"], check=True)
+    assert (results / "t/x").read_text() == (tmp_path / "debug/work/out/x").read_text() == "host\nfirst\n"
 
 
 def test_reproduce_runs_in_the_container(launcher, image, tmp_path):
