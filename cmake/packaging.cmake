@@ -8,6 +8,7 @@ install(FILES README.md CHANGELOG.md ${CMAKE_BINARY_DIR}/NOTICES DESTINATION ${C
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN "*.service")
 install(FILES packaging/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME handoff.conf)
 install(DIRECTORY python/handoff DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
+install(PROGRAMS packaging/handoff-wdl TYPE BIN)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -22,21 +22,26 @@ task echo {
 """
 
 
-def run_workflow(directory, text, inputs=None, *options, exit_code=0):
-    """Returns the outputs of a successful run, and stderr otherwise."""
+def run_wdl(directory, *arguments, exit_code=0, environment=os.environ, launcher=()):
     assert PYTHON.exists(), f"{PYTHON} is missing; run packaging/install-miniwdl"
-    (directory / "main.wdl").write_text(text)
-    (directory / "inputs.json").write_text(json.dumps(inputs or {}))
-    arguments = ["run", "main.wdl", "--inputs", "inputs.json", "--results", "results", "--local", "2", *options]
     process = subprocess.run(
-        [PYTHON, "-m", "handoff.wdl", *arguments],
+        [*launcher, PYTHON, "-m", "handoff.wdl", *arguments],
         cwd=directory,
-        env=os.environ | ENVIRONMENT,
+        env={**environment, **ENVIRONMENT},
         capture_output=True,
         text=True,
         timeout=TIMEOUT_SECONDS,
     )
     assert process.returncode == exit_code and "Traceback" not in process.stderr, process.stderr
+    return process
+
+
+def run_workflow(directory, text, inputs=None, *options, exit_code=0, launcher=()):
+    """Returns the outputs of a successful run, and stderr otherwise."""
+    (directory / "main.wdl").write_text(text)
+    (directory / "inputs.json").write_text(json.dumps(inputs or {}))
+    arguments = ["run", "main.wdl", "--inputs", "inputs.json", "--results", "results", "--local", "2", *options]
+    process = run_wdl(directory, *arguments, exit_code=exit_code, launcher=launcher)
     outputs_path = directory / "results/outputs.json"
     assert outputs_path.exists() == (exit_code == 0)
     return process.stderr if exit_code else json.loads(outputs_path.read_text())
@@ -52,7 +57,7 @@ def test_missing_miniwdl_is_reported():
 def test_example_of_manual(tmp_path):
     script = f'handoff-wdl() {{ "{PYTHON}" -m handoff.wdl "$@"; }}\n' + read_code_blocks("docs/wdl.md", "sh")[0]
     output = run_script(script, tmp_path, **ENVIRONMENT)
-    assert "cohort.greet: task_count=2" in output and output.endswith("Hello, S1\nHello, S2\n")
+    assert "cohort.greet: task_count=8" in output and output.endswith("Hello, S1\nHello, S2\n")
     assert not list((tmp_path / "results").rglob("greeting.txt"))
 
 
@@ -139,7 +144,7 @@ def test_values_reach_command(tmp_path):
             exit 3
           >>>
           output { String out = read_string(stdout()) }
-          runtime { returnCodes: [3]  docker: "tools:1"  cpu: 0.5  memory: "1 GiB" }
+          runtime { returnCodes: [3]  docker: "127.0.0.1:1/tools:1"  cpu: 0.5  memory: "1 GiB" }
         }"""
     value = "  $HOME `id` 'a' \"b\" \\n é\n    indented"
     inputs = {"show.text": value, "show.numbers": list(range(30000))}
@@ -166,14 +171,14 @@ def test_failed_shard_is_named_and_resume_runs_only_what_changed(tmp_path):
     assert sorted((tmp_path / "log").read_text().split()) == ["a", "b", "bad", "c"]
 
 
-@pytest.mark.parametrize(("type_name", "valid_text"), [("Int", "0"), ("Float", "0.5")])
-def test_number_with_leading_zero_fails_call(tmp_path, type_name, valid_text):
+@pytest.mark.parametrize(("type_name", "valid_text", "expected_number"), [("Int", "-0x10", -16), ("Float", "0.5", 0.5)])
+def test_number_with_leading_zero_fails_call(tmp_path, type_name, valid_text, expected_number):
     text = f"""version 1.1
         task t {{
           input {{ String text }} command <<< echo ~{{text}} >>>
           output {{ {type_name} number = read_{type_name.lower()}(stdout()) }}
         }}"""
-    assert run_workflow(tmp_path, text, {"t.text": valid_text}) == {"t.number": float(valid_text)}
+    assert run_workflow(tmp_path, text, {"t.text": valid_text}) == {"t.number": expected_number}
     assert "'0644' has a leading zero" in run_workflow(tmp_path, text, {"t.text": "0644"}, "--resume", exit_code=1)
 
 
@@ -193,9 +198,9 @@ def test_missing_required_output_fails_call(tmp_path):
 @pytest.mark.parametrize(
     ("body", "runtime", "inputs", "expected_error"),
     [
-        ("scatter (x in read_lines(echo.out)) { Int y = 1 }", "", {}, "main.wdl:2: the width of the scatter"),
-        ("", 'docker: "tools:1"', {}, "main.wdl:3: task t has image='tools:1'"),
-        ("", 'memory: "~{size(file)} B"', {}, "main.wdl:3: memory of task t must be known before the run"),
+        ("", "docker: read_string(file)", {}, "main.wdl:3: docker of task t must be known before the run"),
+        ('call t as u { input: file = "gs://b/k" }', "", {}, "main.wdl:2: input of call main.u: url='gs://b/k'"),
+        ("", "cpu: size(file)", {}, "main.wdl:3: cpu of task t must be known before the run"),
         ("", 'disks: "/scratch 1 GiB"', {}, 'main.wdl:3: disks="/scratch 1 GiB" has a mount point'),
         ('call t as u { input: file = "absent" }', "", {}, "main.wdl:2: input of call main.u: path='absent'"),
         ("call t as u", "", {}, "main.wdl:3: the required input main.u.file has no value"),

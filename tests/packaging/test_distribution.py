@@ -54,6 +54,11 @@ def test_installation_runs_example_and_python_client(prefix, tmp_path):
     demo = prefix / "share/handoff/examples/variant_calling/run_demo.sh"
     assert DEMO_SUCCESS.search(run_command(demo, tmp_path / "demo", directory=tmp_path, PATH=path))
     check_python_client(sys.executable, tmp_path, PATH=path, PYTHONPATH=f"{prefix}/lib/python3/dist-packages")
+    miniwdl = Path(os.environ.get("HANDOFF_TEST_MINIWDL") or REPOSITORY / "build-miniwdl").absolute()
+    (tmp_path / "t.wdl").write_text("version 1.1\ntask t { command <<< >>> output { Int n = 7 } }")
+    arguments = ["run", "t.wdl", "--results", "wdl-results", "--local", "1"]
+    run_command(prefix / "bin/handoff-wdl", *arguments, directory=tmp_path, PATH=f"{miniwdl}/bin:{path}")
+    assert '"t.n": 7' in (tmp_path / "wdl-results/outputs.json").read_text()
 
 
 def test_notices_cover_every_library_of_the_program(prefix, tmp_path):

@@ -3,9 +3,8 @@
 from __future__ import annotations
 
 import argparse
+import gc
 import glob
-import json
-import os
 import signal
 import subprocess
 import sys
@@ -13,47 +12,60 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from WDL import Error
+from WDL import Expr, Tree
 
 from handoff.client import Client, HandoffError
 from handoff.job import Job
-from handoff.wdl.compiler import Plan, compile_target
-from handoff.wdl.documents import check_local_file, load_inputs, load_target, make_error
-from handoff.wdl.job_builder import build_job, find_output_dependencies
-from handoff.wdl.library import Library
-from handoff.wdl.records import CallRecords
-from handoff.wdl.terms import WorkflowError, evaluate_term
+from handoff.wdl.compiler import compile_target
+from handoff.wdl.documents import list_calls, load_inputs, load_target
+from handoff.wdl.job_builder import build_job, find_output_dependencies, get_outputs_task_name
+from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE
+from handoff.wdl.outputs import write_directory_outputs
+from handoff.wdl.plan import Plan
+from handoff.wdl.runtime import IMAGE_ATTRIBUTES
+from handoff.wdl.storage import SourceFiles, is_url, read_url, write_url
+from handoff.wdl.terms import WorkflowError
 
+_DEFAULT_MAX_SCATTER = 100
+_MAX_SCATTER_LIMIT = 100_000
 _FAILED_EXIT_CODE = 1
 _GPU_DEVICE_PATTERNS = ("/dev/nvidia[0-9]*", "/dev/dri/renderD*", "/dev/dxg")
 _INVALID_EXIT_CODE = 2
+# A task's position in its array means nothing in WDL, and moves when an earlier sample gets another shard.
+_RESUME_OPTIONS = ("--resume", "--ignore-env=HANDOFF_TASK_INDEX")
 
 
 def _parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="handoff-wdl", description="Runs a WDL 1.0 or 1.1 workflow on handoff.")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="run the workflow and write DIR/outputs.json")
+    submit = commands.add_parser("submit", help="submit the workflow with a results URL, and print the job's id")
     validate = commands.add_parser("validate", help="check the workflow, and print its tasks and images")
-    for command in (run, validate):
+    for command in (run, submit, validate):
         command.add_argument("workflow", metavar="WORKFLOW", help="a document with a workflow, or with one task")
         command.add_argument("--inputs", metavar="FILE", help="a JSON object with fully qualified names")
         command.add_argument("--no-containers", action="store_true", help="ignore images and use the workers' tools")
-    run.add_argument("--results", metavar="DIR", required=True, help="the directory for the workflow's outputs")
+        command.add_argument(
+            "--max-scatter",
+            metavar="N",
+            type=int,
+            default=_DEFAULT_MAX_SCATTER,
+            help="the most shards of a scatter whose width a call decides (default: %(default)s)",
+        )
+    run.add_argument("--results", metavar="DIR", required=True, help="the directory or URL for the outputs")
     run.add_argument("--local", metavar="N", type=int, help="use a temporary cluster of N workers on this machine")
-    run.add_argument("--resume", action="store_true", help="run only what missing or outdated results in DIR need")
-    for name in ("--ignore-env", "--rerun-env"):
-        run.add_argument(name, metavar="NAMES", action="append", default=[], help="as for handoff run --resume")
-    return parser.parse_args()
-
-
-def _refuse_images(plan: Plan) -> None:
-    for call in plan.calls:
-        if call.requirements.image_expression is not None:
-            raise make_error(
-                call.requirements.image_expression,
-                f"task {call.task.name} has image={call.requirements.image!r}, and containers are not supported; "
-                "pass --no-containers to use the tools of the workers",
-            )
+    submit.add_argument("--results", metavar="URL", required=True, help="the s3:// or file:// URL for the outputs")
+    for command in (run, submit):
+        command.add_argument("--resume", action="store_true", help="run only what missing or outdated results need")
+        for name in ("--ignore-env", "--rerun-env"):
+            command.add_argument(name, metavar="NAMES", action="append", default=[], help="as for handoff run --resume")
+    submit.set_defaults(local=None)
+    arguments = parser.parse_args()
+    if not 1 <= arguments.max_scatter <= _MAX_SCATTER_LIMIT:
+        parser.error(f"--max-scatter={arguments.max_scatter} is not between 1 and {_MAX_SCATTER_LIMIT}")
+    if arguments.command == "submit" and not is_url(arguments.results):
+        parser.error(f"--results={arguments.results} is no URL; use `run` for a directory")
+    return arguments
 
 
 def _check_local_gpu(plan: Plan) -> None:
@@ -65,21 +77,31 @@ def _check_local_gpu(plan: Plan) -> None:
         )
 
 
+def _print_calls(target: Tree.Workflow | Tree.Task) -> None:
+    for name, task in list_calls(target.name, target):
+        image = next((task.runtime[key] for key in IMAGE_ATTRIBUTES if key in task.runtime), None)
+        literal = image.literal if isinstance(image, Expr.Base) else None
+        print(name + ("" if image is None else f": image={literal.value if literal else f'~{{{image}}}'}"))
+    names = ", ".join(sorted(f"{target.name}.{binding.name}" for binding in target.required_inputs))
+    print(f"The syntax and the types are valid. The other checks need --inputs with {names}")
+
+
 def _print_plan(plan: Plan) -> None:
     counts = Counter((call.context.qualified_name, call.requirements.image) for call in plan.calls)
+    counts.update((split.context.qualified_name, None) for split in plan.splits)
     for (name, image), task_count in counts.items():
         print(f"{name}: task_count={task_count}" + (f" image={image}" if image else ""))
-    print(f"total: task_count={len(plan.calls)}")
+    print(f"total: task_count={counts.total()}")
 
 
-def _run_job(job: Job, job_path: Path, arguments: argparse.Namespace) -> int:
-    """Runs `handoff run` on this terminal, which shows its progress and its errors."""
+def _start_job(job: Job, job_path: Path, arguments: argparse.Namespace) -> int:
+    """Runs `handoff run` or `handoff submit` on this terminal, which shows its progress and its errors."""
     job.write_file(job_path)
-    options = [f"--results={arguments.results}", *(["--resume"] if arguments.resume else [])]
+    options = [f"--results={arguments.results}", *(_RESUME_OPTIONS if arguments.resume else [])]
     options += [] if arguments.local is None else [f"--local={arguments.local}"]
     options += [f"--ignore-env={names}" for names in arguments.ignore_env]
     options += [f"--rerun-env={names}" for names in arguments.rerun_env]
-    with subprocess.Popen(["handoff", "run", job_path, *options]) as process:
+    with subprocess.Popen(["handoff", arguments.command, job_path, *options]) as process:
         # The terminal sends Ctrl-C to both processes, and handoff decides what it means.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGTERM, lambda *_: process.terminate())
@@ -88,60 +110,60 @@ def _run_job(job: Job, job_path: Path, arguments: argparse.Namespace) -> int:
     return process.returncode if process.returncode >= 0 else 128 - process.returncode
 
 
-def _write_outputs(plan: Plan, outputs_path: Path) -> None:
-    directory = outputs_path.parent
-    dependencies = find_output_dependencies(plan)
-    records = CallRecords(directory, dependencies.task_names, dependencies.file_outputs)
+def _run_plan(plan: Plan, directory: Path, arguments: argparse.Namespace) -> int:
+    if arguments.local is not None:
+        _check_local_gpu(plan)
+    has_url = is_url(arguments.results)
+    location = arguments.results.rstrip("/") if has_url else str(Path(arguments.results).absolute())
+    outputs_path = f"{location}/{WORKFLOW_OUTPUTS_FILE}"
+    job = build_job(plan, directory, results_url=location if has_url else None, resolves_images=True)
+    if not has_url:
+        # The file must never describe results that a later run has replaced in part.
+        Path(outputs_path).unlink(missing_ok=True)
+    exit_code = _start_job(job, directory / "job.jsonl", arguments) if has_url or plan.calls or plan.splits else 0
+    if exit_code or arguments.command == "submit":
+        return exit_code
+    try:
+        if has_url:
+            # The task that writes the file does not run if its own result is current.
+            write_url(outputs_path, read_url(f"{location}/{get_outputs_task_name(plan)}/{WORKFLOW_OUTPUTS_FILE}"))
+        else:
+            file_outputs = find_output_dependencies(plan).file_outputs
+            write_directory_outputs(plan.outputs, plan.wdl_version, file_outputs, location, str(directory))
+    except (WorkflowError, OSError) as error:
+        print(f"handoff-wdl: {error}", file=sys.stderr)
+        return _FAILED_EXIT_CODE
+    print(f"Wrote {outputs_path}")
+    return 0
 
-    def resolve_path(path: str) -> str:
-        if reason := check_local_file(records.paths.get(path, path)):
-            raise WorkflowError(reason)
-        return os.path.abspath(records.paths.get(path, path))
 
-    # The name is no WDL identifier, so it differs from that of every task.
-    library = Library(plan.wdl_version, str(directory / "written-files"), resolve_path)
-    library.resolve_written_paths()
-    values = {}
-    for name, term in plan.outputs.items():
-        try:
-            values[name] = library.resolve_files(evaluate_term(term, library, records.get_output)).json
-        except (Error.RuntimeError, WorkflowError, OSError, ValueError) as error:
-            raise WorkflowError(f"output {name}: {str(error) or type(error).__name__}") from error
-    directory.mkdir(parents=True, exist_ok=True)
-    partial_path = directory / ".outputs.json.partial"
-    partial_path.write_text(json.dumps(values, indent=2) + "\n")
-    partial_path.replace(outputs_path)
+def _run_command(arguments: argparse.Namespace, directory: Path) -> int:
+    target = load_target(arguments.workflow)
+    if arguments.command == "validate" and arguments.inputs is None and any(target.required_inputs):
+        _print_calls(target)
+        return 0
+    plan = compile_target(
+        target,
+        load_inputs(arguments.inputs, target),
+        SourceFiles(str(directory / "written"), str(directory)),
+        max_scatter=arguments.max_scatter,
+        uses_containers=not arguments.no_containers,
+    )
+    if arguments.command != "validate":
+        return _run_plan(plan, directory, arguments)
+    if plan.calls or plan.splits:
+        Client().validate_job(build_job(plan, directory, results_url=None, resolves_images=False))
+    _print_plan(plan)
+    return 0
 
 
 def run_command_line() -> int:
     arguments = _parse_arguments()
-    error_exit_code = _INVALID_EXIT_CODE
+    # Nearly all objects live until the exit, so collections would only take time.
+    gc.disable()
     try:
-        target = load_target(arguments.workflow)
-        plan = compile_target(target, load_inputs(arguments.inputs, target))
         with tempfile.TemporaryDirectory(prefix="handoff-wdl-") as directory:
-            job = build_job(target.name, plan, Path(directory))
-            if arguments.command == "validate":
-                _print_plan(plan)
-            if not arguments.no_containers:
-                _refuse_images(plan)
-            if arguments.command == "validate":
-                if plan.calls:
-                    Client().validate_job(job)
-                return 0
-            if arguments.local is not None:
-                _check_local_gpu(plan)
-            if "://" in arguments.results:
-                raise WorkflowError(f"--results={arguments.results} is a URL, and only a directory is supported")
-            outputs_path = Path(arguments.results).absolute() / "outputs.json"
-            # The file must never describe results that a later run has replaced in part.
-            outputs_path.unlink(missing_ok=True)
-            if plan.calls and (exit_code := _run_job(job, Path(directory, "job.jsonl"), arguments)):
-                return exit_code
-        error_exit_code = _FAILED_EXIT_CODE
-        _write_outputs(plan, outputs_path)
+            return _run_command(arguments, Path(directory))
     except (WorkflowError, HandoffError, OSError) as error:
         print(f"handoff-wdl: {error}", file=sys.stderr)
-        return error_exit_code
-    print(f"Wrote {outputs_path}")
-    return 0
+        return _INVALID_EXIT_CODE

@@ -1,116 +1,135 @@
-"""Unrolls a workflow into calls. Subworkflows are inlined, and each shard of a scatter gets its own scope."""
+"""Unrolls a workflow into calls. Subworkflows are inlined, and each shard of a scatter gets its own scope.
+
+A section whose expression depends on a call gets a split task, whose gates skip the shards that do not exist.
+"""
 
 from __future__ import annotations
 
-import os
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any
 
-from WDL import Expr, Tree, Value
+from WDL import Expr, Tree, Type, Value
 
-from handoff.wdl.documents import make_error
-from handoff.wdl.folding import ExpressionFolder, get_items, make_array
-from handoff.wdl.library import Library
+from handoff.wdl.documents import RUNTIME_PREFIX, list_members, list_named_nodes, make_error
+from handoff.wdl.folding import (
+    ExpressionFolder,
+    gather_items,
+    get_possible_items,
+    is_function_call,
+    strip_coercions,
+)
+from handoff.wdl.library import FileAccess, Library
+from handoff.wdl.messages import COMPLETION_OUTPUT
+from handoff.wdl.plan import Call, Context, Plan, Split
 from handoff.wdl.runtime import Requirements, compute_requirements
-from handoff.wdl.terms import ArrayTerm, CallOutput, Constant, Guarded, Term, contains_files, list_identifiers
-
-# The output of every call that `after` refers to. It is no WDL identifier, and it is never evaluated.
-_COMPLETION_OUTPUT = "_completion"
-
-
-@dataclass(frozen=True)
-class Context:
-    """The position of a scope in the unrolled workflow, and what its calls wait for."""
-
-    qualified_name: str
-    shard_indexes: tuple[int, ...] = ()
-    conditions: tuple[Term, ...] = ()
-    prerequisites: tuple[Term, ...] = ()
-
-    @property
-    def task_name(self) -> str:
-        return self.qualified_name + "".join(f"/shard-{index}" for index in self.shard_indexes)
+from handoff.wdl.terms import (
+    ArrayTerm,
+    CallOutput,
+    Constant,
+    Deferred,
+    Gate,
+    Gathered,
+    Guarded,
+    Term,
+    contains_files,
+    list_identifiers,
+)
 
 
 @dataclass
-class Call:
-    """One shard of a call of a task."""
+class _Compilation:
+    """What all scopes share. The keys of the caches are the ids of nodes of the syntax tree."""
 
-    context: Context
-    node: Tree.Call | Tree.Task
-    task: Tree.Task
-    inputs: dict[str, Term]
-    requirements: Requirements
-
-
-@dataclass
-class Plan:
-    wdl_version: str
-    calls: list[Call] = field(default_factory=list)
-    outputs: dict[str, Term] = field(default_factory=dict)
+    plan: Plan
+    library: Library
+    max_scatter: int
+    uses_containers: bool
+    owners_by_body: dict[int, dict[str, Any]] = field(default_factory=dict)
+    fixed_requirements: dict[int, Requirements] = field(default_factory=dict)
 
 
-def _list_named_nodes(node: Any) -> Iterator[Tree.Decl | Tree.Call]:
-    if isinstance(node, Tree.WorkflowSection):
-        for child in node.body:
-            yield from _list_named_nodes(child)
-    else:
-        yield node
+def _name_section(node: Any) -> str:
+    """Returns a name such as scatter-if-align, after the first member. It is unique, and has no line number."""
+    if not isinstance(node, Tree.WorkflowSection):
+        return str(node.name)
+    member = next(member for member in node.body if any(list_named_nodes(member)))
+    return f"{'scatter' if isinstance(node, Tree.Scatter) else 'if'}-{_name_section(member)}"
 
 
 class _Scope:
-    """Resolves the names of one body on demand, because WDL allows forward references.
+    """Resolves the names of a workflow, a section or a task on demand, because WDL allows forward references.
 
     `inputs` has the values that a caller or the inputs file gives, also as `call.input`.
     """
 
     def __init__(
-        self,
-        plan: Plan,
-        library: Library,
-        context: Context,
-        body: Sequence[Any],
-        inputs: dict[str, Term],
-        parent: _Scope | None = None,
+        self, compilation: _Compilation, context: Context, node: Any, inputs: dict[str, Term], parent: _Scope | None
     ) -> None:
-        self._plan, self._library, self._context = plan, library, context
-        self._body, self._inputs, self._parent = body, inputs, parent
-        self._owners = {named.name: node for node in body for named in _list_named_nodes(node)}
+        self._compilation, self._context, self._node = compilation, context, node
+        self._inputs, self._parent = inputs, parent
+        if id(node) not in compilation.owners_by_body:
+            owners = {named.name: member for member in list_members(node) for named in list_named_nodes(member)}
+            compilation.owners_by_body[id(node)] = owners
+        self._owners = compilation.owners_by_body[id(node)]
         self._terms: dict[str, Term] = {}
         self._children: dict[int, list[_Scope]] = {}
-        self._output_declarations: dict[str, Tree.Decl] = {}
         self._output_terms: dict[str, Term] = {}
-        self._folder = ExpressionFolder(library, self._resolve_identifier, bool(context.conditions))
+        self._item_splits: dict[str, Split] = {}
+        self._is_prefix = True  # For a shard: whether it keeps its index if others of its scatter are skipped.
+        self._folder = ExpressionFolder(compilation.library, self, context.gates)
 
     def compile_body(self) -> None:
-        for node in self._body:
+        for node in list_members(self._node):
             if isinstance(node, Tree.Decl):
-                self.resolve_name(node.name)
-            else:
+                self._folder.check_declaration(self.resolve_name(node.name), node)
+            elif any(list_named_nodes(node)):
                 for child in self._expand_node(node):
                     child.compile_body()
 
     def resolve_name(self, name: str) -> Term:
-        if name not in self._terms:
-            node = self._owners.get(name.partition(".")[0])
-            if node is None:
-                assert self._parent, name
-                return self._parent.resolve_name(name)
-            self._terms[name] = self._compile_name(name, node)
-        return self._terms[name]
+        scope = self._find_owner(name)
+        if name not in scope._terms:
+            scope._terms[name] = scope._compile_name(name, scope._owners[name.partition(".")[0]])
+        return scope._terms[name]
 
     def resolve_output(self, name: str) -> Term:
         """The outputs of a workflow have their own namespace: one may have the name of an input or a call."""
         if name not in self._output_terms:
-            self._output_terms[name] = self._compile_declaration(self._output_declarations[name], None)
+            declaration = next(output for output in self._node.outputs if output.name == name)
+            self._output_terms[name] = self._compile_declaration(declaration, None)
         return self._output_terms[name]
 
-    def _resolve_identifier(self, identifier: Expr.Ident) -> Term:
-        declaration = self._output_declarations.get(identifier.name)
-        if declaration is not None and identifier.referee is declaration:
+    def resolve_identifier(self, identifier: Expr.Ident) -> Term:
+        if self._parent is None and any(identifier.referee is output for output in self._node.outputs or []):
             return self.resolve_output(identifier.name)
         return self.resolve_name(identifier.name)
+
+    def split_item(self, identifier: Expr.Ident, index: int) -> Guarded | None:
+        if self._parent is None:
+            return None
+        owner, term = self._find_owner(identifier.name), self.resolve_name(identifier.name)
+        is_cheap = isinstance(strip_coercions(term), CallOutput) and not contains_files(identifier.type)
+        if is_cheap or owner._context.shard_suffix == self._context.shard_suffix:
+            return None
+        if identifier.name not in owner._item_splits:
+            # The scopes that have the name, from its section outwards, differ in their depth.
+            name = f"items-{identifier.name}-{owner._count_ancestors()}"
+            if isinstance(owner._node, Tree.Scatter) and owner._node.variable == identifier.name:
+                name = f"items-{_name_section(owner._node)}"
+            owner._item_splits[identifier.name] = owner._add_split(name, self._node, term, set())
+        split = owner._item_splits[identifier.name]
+        split.item_indexes.add(index)
+        return _make_item(split, index, identifier.type)
+
+    def _count_ancestors(self) -> int:
+        return 0 if self._parent is None else 1 + self._parent._count_ancestors()
+
+    def _find_owner(self, name: str) -> _Scope:
+        scope, head = self, name.partition(".")[0]
+        while name not in scope._terms and head not in scope._owners:
+            assert scope._parent, name
+            scope = scope._parent
+        return scope
 
     def _compile_declaration(self, declaration: Tree.Decl, argument: Term | None) -> Term:
         if argument is not None and declaration.expr and not declaration.type.optional:
@@ -123,95 +142,124 @@ class _Scope:
         if isinstance(node, Tree.Decl):
             return self._compile_declaration(node, self._inputs.get(name))
         children = self._expand_node(node)
-        if isinstance(node, Tree.Scatter):
-            return make_array([child.resolve_name(name) for child in children])
-        if isinstance(node, Tree.Conditional):
-            if not children:
+        if isinstance(node, Tree.WorkflowSection):
+            gate_count = len(self._context.gates)
+            items = [Guarded(child._context.gates[gate_count:], child.resolve_name(name)) for child in children]
+            if isinstance(node, Tree.Scatter):
+                return gather_items(items, all(child._is_prefix for child in children))
+            if not items:
                 return Constant(Value.Null())
-            term, conditions = children[0].resolve_name(name), children[0]._context.conditions
-            return Guarded(conditions[-1], term) if len(conditions) > len(self._context.conditions) else term
+            return items[0] if items[0].gates else items[0].term
         output_name = name.partition(".")[2]
         if isinstance(node.callee, Tree.Task):
-            return _make_call_output(self._make_call_context(node).task_name, node.callee, output_name)
-        if output_name != _COMPLETION_OUTPUT:
+            context = self._context
+            task_name = f"{context.qualified_name}.{node.name}{context.shard_suffix}"
+            return _make_call_output(task_name, node.callee, output_name)
+        if output_name != COMPLETION_OUTPUT:
             return children[0].resolve_output(output_name)
-        calls = [named for member in node.callee.body for named in _list_named_nodes(member)]
-        return ArrayTerm([children[0]._resolve_completion(call.name) for call in calls if isinstance(call, Tree.Call)])
+        calls = [named for named in list_named_nodes(node.callee) if isinstance(named, Tree.Call)]
+        return ArrayTerm([children[0]._resolve_completion(call.name) for call in calls])
 
     def _resolve_completion(self, call_name: str) -> Term:
-        return self.resolve_name(f"{call_name}.{_COMPLETION_OUTPUT}")
-
-    def _make_call_context(self, call: Tree.Call) -> Context:
-        prerequisites = (*self._context.prerequisites, *map(self._resolve_completion, call.after))
-        qualified_name = f"{self._context.qualified_name}.{call.name}"
-        return replace(self._context, qualified_name=qualified_name, prerequisites=prerequisites)
+        return self.resolve_name(f"{call_name}.{COMPLETION_OUTPUT}")
 
     def _expand_node(self, node: Any) -> list[_Scope]:
         """Returns the scopes of a section or a subworkflow. A call of a task has none, and is added to the plan."""
         if id(node) not in self._children:
-            children = self._expand_call(node) if isinstance(node, Tree.Call) else self._expand_section(node)
-            self._children[id(node)] = children
+            if isinstance(node, Tree.Call):
+                self._children[id(node)] = self._expand_call(node)
+            elif isinstance(node, Tree.Scatter):
+                self._children[id(node)] = self._expand_scatter(node)
+            else:
+                self._children[id(node)] = self._expand_conditional(node)
         return self._children[id(node)]
 
     def _expand_call(self, call: Tree.Call) -> list[_Scope]:
         prefix = f"{call.name}."
         inputs = {name.removeprefix(prefix): term for name, term in self._inputs.items() if name.startswith(prefix)}
         inputs |= {name: self._folder.fold_expression(expression) for name, expression in call.inputs.items()}
-        context = self._make_call_context(call)
+        qualified_name, shard_suffix, gates, prerequisites = self._context
+        prerequisites += tuple(map(self._resolve_completion, call.after))
+        context = Context(f"{qualified_name}.{call.name}", shard_suffix, gates, prerequisites)
+        scope = _Scope(self._compilation, context, call.callee, inputs, None)
         if isinstance(call.callee, Tree.Workflow):
-            return [_Scope.from_workflow(self._plan, self._library, context, call.callee, inputs)]
-        assert call.callee
-        _Scope.add_call(self._plan, self._library, context, call, call.callee, inputs)
+            return [scope]
+        scope.add_call(call)
         return []
 
-    def _expand_section(self, section: Tree.Scatter | Tree.Conditional) -> list[_Scope]:
-        def make_child(context: Context) -> _Scope:
-            return _Scope(self._plan, self._library, context, section.body, self._inputs, self)
+    def _add_split(self, name: str, node: Any, term: Term, indexes: set[int], max_length: int | None = None) -> Split:
+        context = Context(f"{self._context.qualified_name}.{name}", self._context.shard_suffix, self._context.gates)
+        self._compilation.plan.splits.append(split := Split(context, node, term, indexes, max_length))
+        return split
 
-        context, term = self._context, self._folder.fold_expression(section.expr)
-        if isinstance(section, Tree.Conditional):
-            if isinstance(term, Constant):
-                return [make_child(context)] if term.value.value else []
-            return [make_child(replace(context, conditions=(*context.conditions, term)))]
-        items = get_items(term)
-        if items is None:
-            raise make_error(section, f"the width of the scatter over {section.expr} must be known before the run")
+    def _make_child(self, section: Tree.WorkflowSection, shard_suffix: str, gates: tuple[Gate, ...]) -> _Scope:
+        name, own_suffix, own_gates, prerequisites = self._context
+        context = Context(name, own_suffix + shard_suffix, own_gates + gates, prerequisites)
+        return _Scope(self._compilation, context, section, self._inputs, self)
+
+    def _expand_conditional(self, section: Tree.Conditional) -> list[_Scope]:
+        term = self._folder.coerce_term(self._folder.fold_expression(section.expr), Type.Boolean(), section.expr)
+        if isinstance(term, Constant):
+            return [self._make_child(section, "", ())] if term.value.value else []
+        split = self._add_split(_name_section(section), section, term, {0})
+        return [self._make_child(section, "", (Gate(split.context.task_name, 0),))]
+
+    def _expand_scatter(self, section: Tree.Scatter) -> list[_Scope]:
+        term = self._folder.fold_expression(section.expr)
+        if isinstance(term, Constant) and not isinstance(term.value, Value.Array):
+            raise make_error(section, f"cannot scatter over value={term.value}")
+        array = get_possible_items(term) or self._split_scatter(section, term)
         children = []
-        for index, item in enumerate(items):
-            children.append(make_child(replace(context, shard_indexes=(*context.shard_indexes, index))))
-            children[-1]._terms[section.variable] = item
+        for index, (gates, item) in enumerate(array.items):
+            children.append(child := self._make_child(section, f"/shard-{index}", gates))
+            child._terms[section.variable], child._is_prefix = item, array.is_prefix
         return children
 
-    @staticmethod
-    def from_workflow(
-        plan: Plan, library: Library, context: Context, workflow: Tree.Workflow, inputs: dict[str, Term]
-    ) -> _Scope:
-        scope = _Scope(plan, library, context, [*(workflow.inputs or []), *workflow.body], inputs)
-        scope._output_declarations = {declaration.name: declaration for declaration in workflow.outputs or []}
-        return scope
+    def _split_scatter(self, section: Tree.Scatter, term: Term) -> Gathered:
+        indexes = range(self._compilation.max_scatter)
+        split = self._add_split(_name_section(section), section, term, set(indexes), len(indexes))
+        items = [_make_item(split, index, section.expr.type) for index in indexes]
+        if isinstance(inner_term := strip_coercions(term), Deferred) and is_function_call(
+            inner_term.expression, "range"
+        ):
+            # A known index lets each shard select its own item of an array.
+            items = [Guarded(item.gates, Constant(Value.Int(index))) for index, item in enumerate(items)]
+        return Gathered(items, is_prefix=True)
 
-    @staticmethod
-    def add_call(
-        plan: Plan,
-        library: Library,
-        context: Context,
-        node: Tree.Call | Tree.Task,
-        task: Tree.Task,
-        inputs: dict[str, Term],
-    ) -> None:
-        """The runner evaluates the task's declarations. They are folded here only as far as `runtime` needs them."""
-        declarations = [*(task.inputs or []), *task.postinputs]
-        scope = _Scope(plan, library, context, declarations, inputs)
+    def add_call(self, node: Tree.Call | Tree.Task) -> None:
+        """For the scope of a task. The runner evaluates its declarations, so only `runtime` folds them here."""
+        task: Tree.Task = self._node
         arguments = {}
-        for declaration in declarations:
-            if declaration.name in inputs:
+        for declaration in list_members(task):
+            if (argument := self._inputs.get(declaration.name)) is None:
+                if _is_literal_input_file(declaration, task):
+                    arguments[declaration.name] = self.resolve_name(declaration.name)
+            elif isinstance(argument, CallOutput):
+                arguments[declaration.name] = argument  # The runner coerces it, and it names no source file.
+            else:
                 # The runner replaces None with the default.
-                wdl_type = declaration.type.copy(optional=True) if declaration.expr else declaration.type
-                arguments[declaration.name] = scope._folder.coerce_term(inputs[declaration.name], wdl_type, node)
-            elif _is_literal_input_file(declaration, task):
-                arguments[declaration.name] = scope.resolve_name(declaration.name)
-        requirements = compute_requirements(task, scope._folder.fold_expression)
-        plan.calls.append(Call(context, node, task, arguments, requirements))
+                is_defined = isinstance(argument, Constant) and argument.value.value is not None
+                wdl_type = (
+                    declaration.type.copy(optional=True) if declaration.expr and not is_defined else declaration.type
+                )
+                arguments[declaration.name] = self._folder.coerce_term(argument, wdl_type, node)
+        overrides = {
+            name.removeprefix(RUNTIME_PREFIX): term
+            for name, term in self._inputs.items()
+            if name.startswith(RUNTIME_PREFIX)
+        }
+        requirements = self._compute_requirements(overrides)
+        self._compilation.plan.calls.append(Call(self._context, node, task, arguments, overrides, requirements))
+
+    def _compute_requirements(self, overrides: dict[str, Term]) -> Requirements:
+        """Those that have needed no declaration are the same for all calls of the task."""
+        compilation, task = self._compilation, self._node
+        if not overrides and id(task) in compilation.fixed_requirements:
+            return compilation.fixed_requirements[id(task)]
+        requirements = compute_requirements(task, overrides, self._folder.fold_expression, compilation.uses_containers)
+        if not overrides and not self._terms and not requirements.failures:
+            compilation.fixed_requirements[id(task)] = requirements
+        return requirements
 
 
 def _is_literal_input_file(declaration: Tree.Decl, task: Tree.Task) -> bool:
@@ -220,24 +268,37 @@ def _is_literal_input_file(declaration: Tree.Decl, task: Tree.Task) -> bool:
     return is_literal and contains_files(declaration.type) and any(declaration is other for other in task.inputs or [])
 
 
+def _make_item(split: Split, index: int, array_type: Type.Base) -> Guarded:
+    name = split.context.task_name
+    is_optional = not isinstance(array_type, Type.Array) or array_type.item_type.optional
+    return Guarded((Gate(name, index),), CallOutput(name, str(index), contains_files(array_type), is_optional))
+
+
 def _make_call_output(task_name: str, task: Tree.Task, output_name: str) -> CallOutput:
-    if output_name == _COMPLETION_OUTPUT:
+    if output_name == COMPLETION_OUTPUT:
         return CallOutput(task_name, output_name, has_files=False, is_optional=False)
     wdl_type = next(output.type for output in task.outputs if output.name == output_name)
     return CallOutput(task_name, output_name, contains_files(wdl_type), wdl_type.optional)
 
 
-def compile_target(target: Tree.Workflow | Tree.Task, input_values: dict[str, Value.Base]) -> Plan:
-    """Raises WorkflowError for whatever cannot run. It reads local files, and writes none."""
-    plan, context = Plan(target.effective_wdl_version), Context(target.name)
-    library = Library(plan.wdl_version, os.devnull, os.path.abspath)
+def compile_target(
+    target: Tree.Workflow | Tree.Task,
+    input_values: dict[str, Value.Base],
+    files: FileAccess,
+    *,
+    max_scatter: int,
+    uses_containers: bool,
+) -> Plan:
+    """Raises WorkflowError for whatever cannot run. The plan refers to no file that is written to `files`."""
+    plan = Plan(target.name, target.effective_wdl_version)
+    compilation = _Compilation(plan, Library(plan.wdl_version, files), max_scatter, uses_containers)
     inputs: dict[str, Term] = {name: Constant(value) for name, value in input_values.items()}
+    scope = _Scope(compilation, Context(target.name), target, inputs, None)
     outputs: dict[str, Term] = {}
     if isinstance(target, Tree.Task):
-        _Scope.add_call(plan, library, context, target, target, inputs)
+        scope.add_call(target)
         outputs = {output.name: _make_call_output(target.name, target, output.name) for output in target.outputs}
     else:
-        scope = _Scope.from_workflow(plan, library, context, target, inputs)
         scope.compile_body()
         if target.outputs is not None:
             outputs = {output.name: scope.resolve_output(output.name) for output in target.outputs}

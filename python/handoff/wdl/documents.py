@@ -5,25 +5,57 @@ from __future__ import annotations
 import json
 import os
 import re
+import urllib.parse
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import WDL
-from WDL import Error, Expr, Tree, Value
+from WDL import Error, Expr, Tree, Type, Value
 
+from handoff.wdl.storage import check_source, is_url, make_absolute, read_url
 from handoff.wdl.terms import WorkflowError, list_paths
+
+# What follows the name of a call in a key of the inputs file that overrides an attribute.
+RUNTIME_PREFIX = "runtime."
+_LOAD_ERRORS = (
+    Error.SyntaxError,
+    Error.ImportError,
+    Error.ValidationError,
+    Error.MultipleValidationErrors,
+    UnicodeError,
+)
 
 
 def make_error(node: Any, message: str) -> WorkflowError:
     """`node` is a node of the syntax tree, or an exception with a position."""
-    return WorkflowError(f"{os.path.relpath(node.pos.abspath)}:{node.pos.line}: {message}")
+    path = node.pos.abspath
+    return WorkflowError(f"{path if is_url(path) else os.path.relpath(path)}:{node.pos.line}: {message}")
 
 
-def check_local_file(path: str) -> str | None:
-    """Returns the reason why `path` cannot be the value of a File, or None."""
-    if "://" in path:
-        return f"path={path!r} is a URL, and only local files are supported"
-    return None if os.path.isfile(path) else f"path={path!r} is not an existing file"
+def list_members(node: Any) -> Sequence[Any]:
+    if isinstance(node, Tree.WorkflowSection):
+        return node.body
+    return [*(node.inputs or []), *(node.postinputs if isinstance(node, Tree.Task) else node.body)]
+
+
+def list_named_nodes(node: Any) -> Iterator[Tree.Decl | Tree.Call]:
+    """Yields the declarations and the calls of a workflow or a section, at any depth, or else `node` itself."""
+    if isinstance(node, Tree.WorkflowSection | Tree.Workflow):
+        for child in list_members(node):
+            yield from list_named_nodes(child)
+    else:
+        yield node
+
+
+def list_calls(name: str, callee: Tree.Workflow | Tree.Task | None) -> Iterator[tuple[str, Tree.Task]]:
+    """Yields the qualified name and the task of each call, also those in subworkflows."""
+    if isinstance(callee, Tree.Task):
+        yield name, callee
+        return
+    for node in list_named_nodes(callee):
+        if isinstance(node, Tree.Call):
+            yield from list_calls(f"{name}.{node.name}", node.callee)
 
 
 def _describe_load_error(error: BaseException) -> str:
@@ -53,17 +85,37 @@ def _check_document(document: Tree.Document) -> None:
         _check_document(imported.doc)
 
 
+def _load_document(path: str) -> Tree.Document:
+    texts_by_url: dict[str, str] = {}
+    versions: set[str] = set()
+
+    async def read_source(uri: str, search_path: list[str], importer: Tree.Document | None) -> Tree.ReadSourceResult:
+        if importer and is_url(importer.pos.abspath) and not is_url(uri):
+            scheme, _, base = importer.pos.abspath.partition("://")
+            uri = scheme + urllib.parse.urljoin(f"http://{base}", uri).removeprefix("http")
+        if not is_url(uri):
+            source = await WDL.read_source_default(uri, search_path, importer)
+        else:
+            if uri not in texts_by_url:
+                texts_by_url[uri] = read_url(uri).decode()
+            source = Tree.ReadSourceResult(texts_by_url[uri], uri)
+        versions.update(re.findall(r"^\s*version\s+(\S+)", source.source_text, re.MULTILINE)[:1])
+        return source
+
+    try:
+        return WDL.load(path, read_source=read_source)
+    except _LOAD_ERRORS:
+        if versions != {"1.0"}:
+            raise
+    # Workflows of WDL 1.0 were written for engines that accept a T? as a T, and fail only if it is None.
+    return WDL.load(path, read_source=read_source, check_quant=False)
+
+
 def load_target(path: str) -> Tree.Workflow | Tree.Task:
     """Returns the workflow of the document, or its only task."""
     try:
-        document = WDL.load(path)
-    except (
-        Error.SyntaxError,
-        Error.ImportError,
-        Error.ValidationError,
-        Error.MultipleValidationErrors,
-        UnicodeError,
-    ) as error:
+        document = _load_document(path)
+    except _LOAD_ERRORS as error:
         raise WorkflowError(_describe_load_error(error)) from error
     _check_document(document)
     if document.workflow is None and len(document.tasks) != 1:
@@ -92,9 +144,14 @@ def load_inputs(path: str | None, target: Tree.Workflow | Tree.Task) -> dict[str
     if not isinstance(entries, dict):
         raise WorkflowError(f"{path}: expected a JSON object")
     declarations = {f"{target.name}.{binding.name}": binding.value for binding in target.available_inputs}
+    call_names = {name for name, _ in list_calls(target.name, target)}
     values = {}
     for key, data in entries.items():
         if key.startswith("#"):
+            continue
+        call_name, _, attribute = key.rpartition(f".{RUNTIME_PREFIX}")
+        if call_name in call_names and attribute.isidentifier():
+            values[key.partition(".")[2]] = Value.from_json(Type.Any(), data)
             continue
         if key not in declarations or key.endswith("._runtime"):
             raise WorkflowError(f"{path}: {key!r} is not an input of {target.name}")
@@ -105,11 +162,11 @@ def load_inputs(path: str | None, target: Tree.Workflow | Tree.Task) -> dict[str
             value = Value.from_json(declaration.type, data).coerce(declaration.type)
             _check_input_value(value)
             for file_path in list_paths(value):
-                if reason := check_local_file(file_path):
+                if reason := check_source(file_path):
                     raise ValueError(reason)
         except (Error.RuntimeError, ValueError) as error:
             raise WorkflowError(f"{path}: input {key!r}: {error}") from error
-        values[key.partition(".")[2]] = Value.rewrite_paths(value, lambda file: os.path.abspath(str(file.value)))
+        values[key.partition(".")[2]] = Value.rewrite_paths(value, lambda file: make_absolute(file.value))
     for binding in target.required_inputs:
         if binding.name not in values:
             raise make_error(binding.value, f"the required input {target.name}.{binding.name} has no value")

@@ -2,30 +2,67 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import operator
+from typing import Protocol
 
-from WDL import Error, Expr, Type, Value
+from WDL import Error, Expr, Tree, Type, Value
 
 from handoff.wdl.documents import make_error
 from handoff.wdl.library import Library
 from handoff.wdl.terms import (
+    EVALUATION_ERRORS,
     ArrayTerm,
     CallOutput,
     Coercion,
     Constant,
     Defaulted,
     Deferred,
+    Failure,
+    Gate,
+    Gathered,
+    Guarded,
+    Indexed,
     PairTerm,
     Term,
+    describe_error,
     evaluate_term,
     list_identifiers,
     walk_expression,
 )
 
+_STRUCTURAL_FUNCTIONS = ("range", "length", "flatten", "transpose", "zip", "cross", "select_all", "select_first")
+_SCALAR_CLASSES: dict[type, type] = {
+    getattr(Type, name): getattr(Value, name) for name in ("Boolean", "Int", "Float", "String", "File")
+}
+# These are by the id of an expression, which its document keeps alive.
+_LAST_EVALUATIONS: dict[int, tuple[tuple[Term, ...], Term]] = {}
+_WRITES_FILE: dict[int, bool] = {}
+
+
+class Namespace(Protocol):
+    def resolve_identifier(self, identifier: Expr.Ident) -> Term: ...
+
+    def split_item(self, identifier: Expr.Ident, index: int) -> Guarded | None:
+        """Returns the item as the output of a split task, unless the array belongs to the current shard alone."""
+
+
+class _NoOutputs:
+    def get_output(self, output: CallOutput) -> Value.Base:
+        raise AssertionError(f"a constant expression refers to {output}")
+
+    def is_open(self, gate: Gate) -> bool:
+        raise AssertionError(f"a constant expression refers to {gate}")
+
 
 def make_array(items: list[Term]) -> Term:
     values = [item.value for item in items if isinstance(item, Constant)]
     return Constant(Value.Array(Type.Any(), values)) if len(values) == len(items) else ArrayTerm(items)
+
+
+def gather_items(items: list[Guarded], is_prefix: bool) -> Term:
+    return (
+        Gathered(items, is_prefix) if any(item.gates for item in items) else make_array([item.term for item in items])
+    )
 
 
 def get_items(term: Term) -> list[Term] | None:
@@ -35,44 +72,76 @@ def get_items(term: Term) -> list[Term] | None:
     return term.items if isinstance(term, ArrayTerm) else None
 
 
-def _reject_output(output: CallOutput) -> Value.Base:
-    raise AssertionError(f"a constant expression refers to {output}")
+def get_possible_items(term: Term) -> Gathered | None:
+    """Like get_items, but also for an array whose items have gates."""
+    if isinstance(term, Gathered):
+        return term
+    items = get_items(term)
+    return None if items is None else Gathered([Guarded((), item) for item in items], is_prefix=True)
+
+
+def strip_coercions(term: Term) -> Term:
+    return strip_coercions(term.term) if isinstance(term, Coercion) else term
+
+
+def is_function_call(expression: Expr.Base, name: str) -> bool:
+    return isinstance(expression, Expr.Apply) and expression.function_name == name
+
+
+def _writes_file(expression: Expr.Base) -> bool:
+    if id(expression) not in _WRITES_FILE:
+        names = (node.function_name for node in walk_expression(expression) if isinstance(node, Expr.Apply))
+        _WRITES_FILE[id(expression)] = any(name.startswith("write_") for name in names)
+    return _WRITES_FILE[id(expression)]
 
 
 class ExpressionFolder:
-    """Folds the expressions of one scope.
+    """Folds the expressions of a scope that is reached only if `gates` are open. An error is then deferred."""
 
-    If `is_guarded`, a call decides whether they are evaluated at all, so an error is deferred to the run.
-    """
-
-    def __init__(self, library: Library, resolve_identifier: Callable[[Expr.Ident], Term], is_guarded: bool) -> None:
-        self._library = library
-        self._resolve_identifier = resolve_identifier
-        self._is_guarded = is_guarded
+    def __init__(self, library: Library, namespace: Namespace, gates: tuple[Gate, ...]) -> None:
+        self._library, self._namespace, self._gates = library, namespace, gates
 
     def fold_expression(self, expression: Expr.Base) -> Term:
-        if isinstance(expression, Expr.Ident):
-            return self._resolve_identifier(expression)
         if isinstance(expression, Expr.Get) and not expression.member:
-            return self.fold_expression(expression.expr)
-        if isinstance(expression, Expr.Apply) and (item := self._fold_subscript(expression)):
-            return item
-        bindings = {node.name: self._resolve_identifier(node) for node in list_identifiers(expression)}
-        term = Deferred(expression, bindings)
+            expression = expression.expr
+        if isinstance(expression, Expr.Ident):
+            return self._namespace.resolve_identifier(expression)
+        if isinstance(expression, Expr.Apply) and (term := self._fold_array_access(expression)) is not None:
+            return term
+        bindings = {node.name: self._namespace.resolve_identifier(node) for node in list_identifiers(expression)}
+        for binding in bindings.values():
+            if isinstance(binding, Failure):
+                return binding
         # A written file may contain paths, which are known only in the sandbox of its consumer.
-        writes_file = any(
-            isinstance(node, Expr.Apply) and node.function_name.startswith("write_")
-            for node in walk_expression(expression)
-        )
-        if not writes_file and all(isinstance(binding, Constant) for binding in bindings.values()):
-            return self._evaluate_constant(term, expression)
-        return self._fold_structure(expression) or term
+        if not _writes_file(expression) and all(isinstance(binding, Constant) for binding in bindings.values()):
+            return self._evaluate_expression(expression, bindings)
+        return self._fold_structure(expression) or Deferred(expression, bindings)
+
+    def check_declaration(self, term: Term, node: Error.SourceNode) -> None:
+        """Reports the error of an expression that only its write_* function has kept from being folded."""
+        inner_term = strip_coercions(term)
+        if isinstance(inner_term, Deferred) and all(
+            isinstance(item, Constant) for item in inner_term.bindings.values()
+        ):
+            self._evaluate_constant(term, node)
 
     def coerce_term(self, term: Term, wdl_type: Type.Base, node: Error.SourceNode) -> Term:
         if isinstance(term, Constant):
+            if type(term.value) is _SCALAR_CLASSES.get(type(wdl_type)) or (
+                term.value.value is None and wdl_type.optional
+            ):
+                return term
             return self._evaluate_constant(Coercion(wdl_type, term), node)
+        if isinstance(term, Failure):
+            return term
         if isinstance(term, ArrayTerm) and isinstance(wdl_type, Type.Array):
             return ArrayTerm([self.coerce_term(item, wdl_type.item_type, node) for item in term.items])
+        if isinstance(term, Gathered) and isinstance(wdl_type, Type.Array):
+            return Gathered(
+                [self._coerce_guarded(item, wdl_type.item_type, node) for item in term.items], term.is_prefix
+            )
+        if isinstance(term, Guarded) and wdl_type.optional:
+            return self._coerce_guarded(term, wdl_type, node)
         if isinstance(term, PairTerm) and isinstance(wdl_type, Type.Pair):
             left = self.coerce_term(term.left, wdl_type.left_type, node)
             return PairTerm(left, self.coerce_term(term.right, wdl_type.right_type, node))
@@ -85,26 +154,61 @@ class ExpressionFolder:
         default_term = self.fold_expression(default)
         return default_term if isinstance(argument, Constant) else Defaulted(argument, default_term)
 
+    def _coerce_guarded(self, item: Guarded, wdl_type: Type.Base, node: Error.SourceNode) -> Guarded:
+        folder = ExpressionFolder(self._library, self._namespace, self._gates + item.gates)
+        return Guarded(item.gates, folder.coerce_term(item.term, wdl_type, node))
+
+    def _evaluate_expression(self, expression: Expr.Base, bindings: dict[str, Term]) -> Term:
+        """In a scatter, most expressions have the same operands as in the shard before."""
+        operands, term = _LAST_EVALUATIONS.get(id(expression), ((), None))
+        if term is None or not all(map(operator.is_, operands, bindings.values())):
+            term = self._evaluate_constant(Deferred(expression, bindings), expression)
+            if isinstance(term, Constant):
+                _LAST_EVALUATIONS[id(expression)] = (tuple(bindings.values()), term)
+        return term
+
     def _evaluate_constant(self, term: Term, node: Error.SourceNode) -> Term:
         try:
-            return Constant(evaluate_term(term, self._library, _reject_output))
-        except (Error.RuntimeError, ValueError, OSError) as error:
-            if self._is_guarded:
-                return term
-            raise make_error(node, f"cannot evaluate {node}: {str(error) or type(error).__name__}") from error
+            return Constant(evaluate_term(term, self._library, _NoOutputs()))
+        except EVALUATION_ERRORS as error:
+            subject = f"an input of call {node.name}" if isinstance(node, Tree.Call) else node
+            message = f"cannot evaluate {subject}: {describe_error(error)}"
+            if self._gates:
+                return Failure(message)
+            raise make_error(node, message) from error
 
-    def _fold_subscript(self, expression: Expr.Apply) -> Term | None:
-        """Selects an item in constant time, so that a shard depends on that item alone."""
-        if expression.function_name != "_at" or not isinstance(expression.arguments[0].type, Type.Array):
+    def _fold_array_access(self, expression: Expr.Apply) -> Term | None:
+        """Folds a subscript or length() in constant time, so that a shard depends on its own item alone."""
+        if expression.function_name not in ("_at", "length") or not isinstance(
+            expression.arguments[0].type, Type.Array
+        ):
             return None
-        array, index = map(self.fold_expression, expression.arguments)
-        if not isinstance(index, Constant) or not isinstance(index.value, Value.Int) or index.value.value < 0:
+        array = self.fold_expression(expression.arguments[0])
+        if isinstance(array, ArrayTerm | Gathered):
+            length = len(array.items)
+        else:
+            length = len(array.value.value) if isinstance(array, Constant) and array.value.value else 0
+        if expression.function_name == "length":
+            return Constant(Value.Int(length)) if length and not isinstance(array, Gathered) else None
+        subscript = self.fold_expression(expression.arguments[1])
+        if not isinstance(subscript, Constant) or not isinstance(subscript.value, Value.Int):
             return None
-        if isinstance(array, ArrayTerm) and index.value.value < len(array.items):
-            return array.items[index.value.value]  # type: ignore[no-any-return]
-        if isinstance(array, Constant) and index.value.value < len(array.value.value):
-            return Constant(array.value.value[index.value.value])
-        return None
+        index: int = subscript.value.value
+        if isinstance(array, Constant | Failure) or index < 0:
+            return Constant(array.value.value[index]) if isinstance(array, Constant) and 0 <= index < length else None
+        if isinstance(array, ArrayTerm) or (isinstance(array, Gathered) and array.is_prefix):
+            if index >= length:
+                return Failure(f"cannot evaluate {expression}: index={index} is out of bounds") if self._gates else None
+            if isinstance(array, ArrayTerm):
+                return array.items[index]
+            item: Guarded | None = array.items[index]
+        else:
+            base = expression.arguments[0]
+            identifier = base.expr if isinstance(base, Expr.Get) and not base.member else None
+            item = self._namespace.split_item(identifier, index) if isinstance(identifier, Expr.Ident) else None
+        if item is None:
+            return None
+        return item.term if all(gate in self._gates for gate in item.gates) else Indexed(*item)
 
     def _fold_structure(self, expression: Expr.Base) -> Term | None:
         """Evaluates an operation that needs only the structure of its arguments, or returns None."""
@@ -119,40 +223,80 @@ class ExpressionFolder:
             condition = self.fold_expression(expression.condition)
             if isinstance(condition, Constant):
                 return self.fold_expression(expression.consequent if condition.value.value else expression.alternative)
-        if isinstance(expression, Expr.Apply):
-            return self._fold_function(expression)
+        if isinstance(expression, Expr.Apply) and expression.function_name in _STRUCTURAL_FUNCTIONS:
+            if expression.function_name == "range":
+                return self._fold_range(expression.arguments[0])
+            arguments = [self.fold_expression(argument) for argument in expression.arguments]
+            return _fold_array_function(expression.function_name, arguments)
         return None
 
-    def _fold_function(self, expression: Expr.Apply) -> Term | None:
-        name = expression.function_name
-        if name not in ("range", "length", "flatten", "transpose", "zip", "cross", "select_all", "select_first"):
+    def _fold_range(self, argument: Expr.Base) -> Term | None:
+        length = self.fold_expression(argument)
+        if isinstance(length, Constant) and isinstance(length.value, Value.Int) and length.value.value >= 0:
+            return make_array([Constant(Value.Int(index)) for index in range(length.value.value)])
+        if isinstance(argument, Expr.Apply) and argument.function_name == "length":
+            array = self.fold_expression(argument.arguments[0])
+            if isinstance(array, Gathered) and array.is_prefix:
+                items = [Guarded(item.gates, Constant(Value.Int(index))) for index, item in enumerate(array.items)]
+                return Gathered(items, is_prefix=True)
+        return None
+
+
+def _select_defined_items(array: Gathered) -> Term | None:
+    items = []
+    for gates, term in array.items:
+        while isinstance(term, Guarded):
+            gates, term = gates + term.gates, term.term
+        if _is_defined(term):
+            items.append(Guarded(gates, term))
+        elif not isinstance(term, Constant):
             return None
-        arguments = [self.fold_expression(argument) for argument in expression.arguments]
-        if name == "range" and isinstance(arguments[0], Constant) and arguments[0].value.value >= 0:
-            return Constant(Value.Array(Type.Int(), [Value.Int(index) for index in range(arguments[0].value.value)]))
-        items = get_items(arguments[0])
-        if items is None:
-            return None
-        if name == "length":
-            return Constant(Value.Int(len(items)))
-        if name in ("select_all", "select_first"):
-            items = [item for item in items if not (isinstance(item, Constant) and item.value.value is None)]
-            if name == "select_first":
-                return items[0] if items and _is_defined(items[0]) else None
-            return make_array(items) if all(map(_is_defined, items)) else None
-        operands = arguments if name in ("zip", "cross") else items
-        rows = [row for row in map(get_items, operands) if row is not None]
-        if len(rows) != len(operands):
-            return None
-        if name == "flatten":
-            return make_array([item for row in rows for item in row])
-        if name == "cross":
-            return make_array([PairTerm(left, right) for left in rows[0] for right in rows[1]])
-        if len({len(row) for row in rows}) > 1:
-            return None
-        if name == "zip":
-            return make_array([PairTerm(left, right) for left, right in zip(*rows, strict=True)])
-        return make_array([make_array(list(column)) for column in zip(*rows, strict=True)])
+    is_unchanged = [item.gates for item in items] == [item.gates for item in array.items]
+    return gather_items(items, array.is_prefix and is_unchanged)
+
+
+def _fold_array_function(name: str, arguments: list[Term]) -> Term | None:
+    array = get_possible_items(arguments[0])
+    if array is None:
+        return None
+    if name == "length":
+        return None if isinstance(arguments[0], Gathered) else Constant(Value.Int(len(array.items)))
+    if name == "select_all":
+        return _select_defined_items(array)
+    if name == "select_first":
+        items = [
+            item for item in array.items if not (isinstance(item.term, Constant) and item.term.value.value is None)
+        ]
+        return items[0].term if items and not items[0].gates and _is_defined(items[0].term) else None
+    operands = arguments if name in ("zip", "cross") else [item.term for item in array.items]
+    rows = [row for row in map(get_possible_items, operands) if row is not None]
+    if len(rows) != len(operands):
+        return None
+    if name == "flatten":
+        items = [
+            Guarded(outer.gates + item.gates, item.term)
+            for outer, row in zip(array.items, rows, strict=True)
+            for item in row.items
+        ]
+        return gather_items(items, is_prefix=False)
+    if name == "cross":
+        items = [
+            Guarded(left.gates + right.gates, PairTerm(left.term, right.term))
+            for left in rows[0].items
+            for right in rows[1].items
+        ]
+        return gather_items(items, is_prefix=False)
+    # Rows line up only if the same gates decide each column.
+    if len({tuple(item.gates for item in row.items) for row in rows}) > 1:
+        return None
+    columns = list(zip(*(row.items for row in rows), strict=True))
+    if name == "zip":
+        items = [Guarded(left.gates, PairTerm(left.term, right.term)) for left, right in columns]
+    elif isinstance(arguments[0], Gathered):
+        return None
+    else:
+        items = [Guarded(column[0].gates, make_array([item.term for item in column])) for column in columns]
+    return gather_items(items, all(row.is_prefix for row in rows))
 
 
 def _is_defined(term: Term) -> bool:
@@ -163,4 +307,4 @@ def _is_defined(term: Term) -> bool:
         return not term.is_optional
     if isinstance(term, Constant):
         return term.value.value is not None
-    return isinstance(term, ArrayTerm | PairTerm)
+    return isinstance(term, ArrayTerm | Gathered | PairTerm | Failure)

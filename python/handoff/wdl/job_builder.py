@@ -1,4 +1,4 @@
-"""Turns a plan into a job with one task per shard of a call."""
+"""Turns a plan into a job with one task per split and per shard of a call."""
 
 from __future__ import annotations
 
@@ -7,22 +7,36 @@ import hashlib
 import os
 import sys
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from WDL import Tree
 
 from handoff.job import Job
-from handoff.wdl.compiler import Call, Plan
-from handoff.wdl.documents import check_local_file, make_error
-from handoff.wdl.messages import RECORD_OUTPUT, CallRequest, Declaration, TaskDefinition, encode_message
-from handoff.wdl.terms import Dependencies, contains_files, list_identifiers
+from handoff.wdl.call_runner import EXIT_CODE_ATTRIBUTES
+from handoff.wdl.dependencies import Access, Dependencies
+from handoff.wdl.documents import make_error
+from handoff.wdl.messages import (
+    COMPLETION_OUTPUT,
+    LAUNCH_SCRIPT,
+    RECORD_OUTPUT,
+    WORKFLOW_OUTPUTS_FILE,
+    WRITTEN_FILES_DIRECTORY,
+    CallAction,
+    Declaration,
+    OutputsAction,
+    Request,
+    SplitAction,
+    TaskDefinition,
+    encode_message,
+    get_record_name,
+)
+from handoff.wdl.plan import Call, Context, Plan, Split
+from handoff.wdl.storage import check_source, make_absolute
+from handoff.wdl.terms import CallOutput, Guarded, Term, WorkflowError, contains_files, list_identifiers
 
 # A longer request is uploaded, because one argument is limited to 131,071 bytes.
 _MAX_ARGUMENT_LENGTH = 100_000
-_EXIT_ATTRIBUTES = ("returnCodes", "return_codes", "continueOnReturnCode", "failOnStderr")
-_RUNNER_SCRIPT = (
-    f"import sys; sys.path.append({str(Path(__file__).resolve().parents[2])!r}); "
-    "from handoff.wdl.runner import main; main()"
-)
+_RUNNER_COMMAND = [sys.executable, str(Path(__file__).resolve().with_name("bootstrap.py"))]
 
 
 def _compute_digest(text: str) -> str:
@@ -41,78 +55,173 @@ def _sort_declarations(declarations: list[Tree.Decl]) -> list[Declaration]:
     return [Declaration(name, by_name[name].type, by_name[name].expr) for name in names]
 
 
-def _make_definition(task: Tree.Task) -> TaskDefinition:
+def _make_definition(task: Tree.Task, has_unknown_memory: bool) -> TaskDefinition:
+    """A known `memory` is left out, so that a change to it outdates no result."""
+    names = (*EXIT_CODE_ATTRIBUTES, "failOnStderr", *(["memory"] if has_unknown_memory else []))
     return TaskDefinition(
-        wdl_version=task.effective_wdl_version,
         declarations=_sort_declarations([*(task.inputs or []), *task.postinputs]),
         command=task.command,
         outputs=_sort_declarations(task.outputs),
-        exit_attributes={name: task.runtime[name] for name in _EXIT_ATTRIBUTES if name in task.runtime},
+        runtime={name: task.runtime[name] for name in names if name in task.runtime},
     )
 
 
-def find_output_dependencies(plan: Plan) -> Dependencies:
+def find_output_dependencies(plan: Plan, access: Access = Access.CONTENT) -> Dependencies:
     dependencies = Dependencies()
     for term in plan.outputs.values():
-        dependencies.add_term(term, reads_files=True)
+        dependencies.add_term(term, access)
     return dependencies
 
 
+def get_outputs_task_name(plan: Plan) -> str:
+    return f"{plan.name}.workflow-outputs"
+
+
+class _TaskTemplate(NamedTuple):
+    """What the calls of one WDL task share."""
+
+    definition_input: str
+    file_inputs: set[str]
+    file_outputs: list[str]
+
+
 class _JobBuilder:
-    def __init__(self, name: str, plan: Plan, directory: Path) -> None:
+    def __init__(self, plan: Plan, directory: Path, resolves_images: bool) -> None:
         # WDL declares what a task reads through its File inputs, so handoff need not search the commands for paths.
-        self.job = Job(name, external={})
-        self._directory = directory
-        self._delivered_outputs = find_output_dependencies(plan).file_outputs
+        self.job = Job(plan.name, external={})
+        self._plan, self._directory, self._resolves_images = plan, directory, resolves_images
+        self._delivered = find_output_dependencies(plan)
+        self._read_outputs = set(self._delivered.file_outputs)
+        self._sized_tasks = set(self._delivered.sized_tasks)
         self._file_inputs: dict[str, str] = {}
-        self._definition_inputs: dict[int, str] = {}
+        self._source_inputs: dict[str, str] = {}
+        self._templates: dict[tuple[int, bool], _TaskTemplate] = {}
 
     def add_call(self, call: Call) -> None:
         context, requirements = call.context, call.requirements
-        dependencies = Dependencies()
-        for declaration in (*(call.task.inputs or []), *call.task.postinputs):
-            if declaration.name in call.inputs:
-                dependencies.add_term(call.inputs[declaration.name], reads_files=contains_files(declaration.type))
-        for term in (*context.conditions, *context.prerequisites):
-            dependencies.add_term(term, reads_files=False)
-        if id(call.task) not in self._definition_inputs:
-            self._definition_inputs[id(call.task)] = self._add_message(encode_message(_make_definition(call.task)))
-        request = CallRequest(
-            task_name=context.task_name,
-            definition_input=self._definition_inputs[id(call.task)],
-            inputs=call.inputs,
-            conditions=list(context.conditions),
-            producer_names=sorted(dependencies.task_names),
-            file_outputs=dependencies.file_outputs,
-            local_files={path: self._add_local_file(path, call) for path in sorted(dependencies.local_paths)},
-        )
-        inputs = [
-            request.definition_input,
-            *sorted(set(request.local_files.values())),
-            *(f"{name}/{RECORD_OUTPUT}" for name in request.producer_names),
-            *(f"{name}/{output}" for name, output in sorted(dependencies.file_outputs)),
-        ]
-        argument = encode_message(request)
-        if len(argument) > _MAX_ARGUMENT_LENGTH:
-            inputs.append(self._add_message(argument))
-            argument = f"@in/{inputs[-1]}"
-        file_outputs = [output.name for output in call.task.outputs if contains_files(output.type)]
-        results = [name for name in file_outputs if (context.task_name, name) in self._delivered_outputs]
-        self.job.add_task(
-            context.task_name,
-            [sys.executable, "-c", _RUNNER_SCRIPT, argument],
-            inputs=inputs,
-            outputs=[RECORD_OUTPUT, *file_outputs],
-            results=[RECORD_OUTPUT, *results],
+        template = self._get_template(call.task, requirements.has_unknown_memory)
+        dependencies = Dependencies(context.gates)
+        dependencies.inputs[template.definition_input] = True
+        for name, term in call.inputs.items():
+            dependencies.add_term(term, Access.CONTENT if name in template.file_inputs else Access.NAME)
+        runtime = {name: term for name, term in call.runtime.items() if name in (*EXIT_CODE_ATTRIBUTES, "failOnStderr")}
+        self._add_task(
+            context,
+            call.node,
+            CallAction(template.definition_input, call.inputs, runtime, requirements.has_unknown_memory),
+            [*context.prerequisites, *requirements.failures],
+            dependencies,
+            image=requirements.image if self._resolves_images else None,
+            outputs=[RECORD_OUTPUT, *template.file_outputs],
+            results=self._list_results(context, template.file_outputs),
+            # The command gets absolute paths, which many tools write into their outputs.
+            constant_directory=requirements.image is None,
             cpus=requirements.cpu_count,
-            memory=requirements.memory_bytes,
+            memory=requirements.memory_steps_bytes or None,
             resources={"gpu": 1} if requirements.needs_gpu else None,
-            retries=requirements.retry_count,
-            background="kill",
-            array=context.qualified_name,
+            retries=requirements.retry_count + len(requirements.memory_steps_bytes[1:]),
         )
 
-    def _add_file(self, name: str, path: Path) -> str:
+    def add_split(self, split: Split) -> None:
+        """Must follow all tasks that read its items, because it gets files only if they do."""
+        task_name, indexes = split.context.task_name, sorted(split.item_indexes)
+        stores_files = any(f"{task_name}/{index}" in self._read_outputs for index in indexes)
+        records_sizes = stores_files or task_name in self._sized_tasks
+        dependencies = Dependencies(split.context.gates)
+        dependencies.add_term(
+            split.term, Access.CONTENT if stores_files else Access.SIZE if records_sizes else Access.NAME
+        )
+        item_outputs = [get_record_name(str(index)) for index in indexes] + list(
+            map(str, indexes if stores_files else [])
+        )
+        self._add_task(
+            split.context,
+            split.node,
+            SplitAction(split.term, [] if split.max_length else indexes, split.max_length, records_sizes, stores_files),
+            [],
+            dependencies,
+            outputs=[RECORD_OUTPUT],
+            optional_outputs=item_outputs,
+            results=self._list_results(split.context, item_outputs),
+            retries=0,
+        )
+
+    def add_outputs_task(self, results_url: str) -> None:
+        """It follows every other task, so that a workflow that fails writes no outputs."""
+        for path in self._delivered.source_paths:
+            if reason := check_source(path):
+                raise WorkflowError(f"output of workflow {self._plan.name}: {reason}")
+        contexts = [call.context for call in self._plan.calls] + [split.context for split in self._plan.splits]
+        prerequisites: list[Term] = [
+            Guarded(context.gates, CallOutput(context.task_name, COMPLETION_OUTPUT, False, False))
+            for context in contexts
+        ]
+        has_relative_paths = any(make_absolute(path) != path for path in self._delivered.source_paths)
+        directory = os.getcwd() if has_relative_paths else "/"
+        self._add_task(
+            Context(get_outputs_task_name(self._plan)),
+            None,
+            OutputsAction(self._plan.outputs, results_url, directory, sorted(self._delivered.file_outputs)),
+            prerequisites,
+            find_output_dependencies(self._plan, Access.NAME),
+            outputs=[WORKFLOW_OUTPUTS_FILE],
+            optional_outputs=[WRITTEN_FILES_DIRECTORY],
+            results=[WORKFLOW_OUTPUTS_FILE, WRITTEN_FILES_DIRECTORY],
+        )
+
+    def _list_results(self, context: Context, outputs: list[str]) -> list[str]:
+        """Every record is a result, so that a resume need not repeat a task whose files nobody needs."""
+        return [RECORD_OUTPUT, *(name for name in outputs if f"{context.task_name}/{name}" in self._delivered.inputs)]
+
+    def _add_task(
+        self,
+        context: Context,
+        node: Any,
+        action: CallAction | SplitAction | OutputsAction,
+        prerequisites: list[Term],
+        dependencies: Dependencies,
+        image: str | None = None,
+        **keys: Any,
+    ) -> None:
+        for term in prerequisites:
+            dependencies.add_term(term, Access.NAME)
+        self._read_outputs |= dependencies.file_outputs
+        self._sized_tasks |= dependencies.sized_tasks
+        task_name, inputs = context.task_name, dependencies.inputs
+        source_files = {path: self._add_source(path, node, task_name) for path in sorted(dependencies.source_paths)}
+        inputs.update(dict.fromkeys(source_files.values(), True))
+        file_outputs = sorted(dependencies.file_outputs)
+        argument = encode_message(
+            Request(task_name, self._plan.wdl_version, action, prerequisites, file_outputs, source_files)
+        )
+        if len(argument) > _MAX_ARGUMENT_LENGTH:
+            inputs[name := self._add_message(argument)] = True
+            argument = f"@in/{name}"
+        # As a wrapper, the runner stays outside the container, and gets the command that starts it.
+        self.job.add_task(
+            task_name,
+            ["bash", LAUNCH_SCRIPT] if image else [*_RUNNER_COMMAND, argument],
+            wrapper=[*_RUNNER_COMMAND, argument] if image else None,
+            container=image,
+            inputs=[name for name, is_required in inputs.items() if is_required],
+            optional_inputs=[name for name, is_required in inputs.items() if not is_required] or None,
+            background="kill",
+            array=context.qualified_name,
+            **keys,
+        )
+
+    def _get_template(self, task: Tree.Task, has_unknown_memory: bool) -> _TaskTemplate:
+        key = (id(task), has_unknown_memory)
+        if key not in self._templates:
+            definition = _make_definition(task, has_unknown_memory)
+            self._templates[key] = _TaskTemplate(
+                self._add_message(encode_message(definition)),
+                {declaration.name for declaration in definition.declarations if contains_files(declaration.wdl_type)},
+                [output.name for output in task.outputs if contains_files(output.type)],
+            )
+        return self._templates[key]
+
+    def _add_file(self, name: str, path: str) -> str:
         if name not in self._file_inputs:
             self._file_inputs[name] = self.job.add_file(name, path)
         return self._file_inputs[name]
@@ -120,20 +229,27 @@ class _JobBuilder:
     def _add_message(self, text: str) -> str:
         path = self._directory / _compute_digest(text)
         path.write_text(text)
-        return self._add_file(f"messages/{path.name}", path)
+        return self._add_file(f"messages/{path.name}", str(path))
 
-    def _add_local_file(self, path: str, call: Call) -> str:
-        if reason := check_local_file(path):
-            raise make_error(call.node, f"input of call {call.context.task_name}: {reason}")
-        absolute_path = Path(os.path.abspath(path))
-        # Files of one directory get names with one parent, by which the runner places them beside each other.
-        name = f"inputs/{_compute_digest(str(absolute_path.parent))}/{_compute_digest(absolute_path.name)}"
-        return self._add_file(name, absolute_path)
+    def _add_source(self, path: str, node: Any, task_name: str) -> str:
+        if path not in self._source_inputs:
+            if reason := check_source(path):
+                raise make_error(node, f"input of call {task_name}: {reason}")
+            absolute_path = make_absolute(path)
+            self._source_inputs[path] = self._add_file(f"inputs/{_compute_digest(absolute_path)}", absolute_path)
+        return self._source_inputs[path]
 
 
-def build_job(name: str, plan: Plan, directory: Path) -> Job:
-    """Writes files that the job uploads to `directory`, which must exist until the upload has ended."""
-    builder = _JobBuilder(name, plan, directory)
+def build_job(plan: Plan, directory: Path, *, results_url: str | None, resolves_images: bool) -> Job:
+    """Writes files that the job uploads to `directory`, which must exist until the upload has ended.
+
+    Without `resolves_images`, the job names no image, so that its validation contacts no registry.
+    """
+    builder = _JobBuilder(plan, directory, resolves_images)
     for call in plan.calls:
         builder.add_call(call)
+    if results_url:
+        builder.add_outputs_task(results_url)
+    for split in reversed(plan.splits):
+        builder.add_split(split)
     return builder.job

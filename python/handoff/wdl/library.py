@@ -3,14 +3,59 @@
 from __future__ import annotations
 
 import hashlib
+import io
+import math
 import os
 import re
 from collections.abc import Callable
-from functools import partial
-from pathlib import Path
-from typing import Any
+from functools import lru_cache
+from typing import IO, Any
 
-from WDL import Expr, StdLib, Value
+from WDL import Expr, StdLib, Type, Value
+
+_UNIT_SIZES = {"B": 1} | {
+    f"{prefix}{infix}{suffix}": base**exponent
+    for exponent, prefix in enumerate("KMGT", 1)
+    for infix, base in (("", 1000), ("i", 1024))
+    for suffix in ("", "B")
+}
+
+
+def _get_unit_size(unit: str) -> int:
+    for name, size_bytes in _UNIT_SIZES.items():
+        if name.lower() == unit.lower():
+            return int(size_bytes)
+    raise ValueError(f"unit={unit!r} is not one of {', '.join(_UNIT_SIZES)}")
+
+
+@lru_cache
+def parse_size(value: Any) -> int:
+    """Returns the bytes of an Int, or of a String such as "2.5 GiB"."""
+    match = re.fullmatch(r"\s*(\d+\.?\d*|\.\d+)\s*([A-Za-z]*)\s*", str(value))
+    if not match:
+        raise ValueError("expected a number and a unit")
+    return int(float(match[1]) * _get_unit_size(match[2] or "B"))
+
+
+def _parse_integer(text: str) -> Value.Int:
+    text = text.strip()
+    if re.fullmatch(r"[-+]?0[0-9]+", text):
+        raise ValueError(f"text={text!r} has a leading zero, so it may be octal or decimal")
+    if (
+        not re.fullmatch(r"(?i)[-+]?([0-9]+|0x[0-9a-f]+|0o[0-7]+|0b[01]+)", text)
+        or not -(2**63) <= int(text, 0) < 2**63
+    ):
+        raise ValueError(f"text={text[:100]!r} is not an Int")
+    return Value.Int(int(text, 0))
+
+
+def _parse_float(text: str) -> Value.Float:
+    text = text.strip()
+    if re.fullmatch(r"(?i)[-+]?(0[0-9]+|0[xob]\w+)", text):
+        return Value.Float(float(_parse_integer(text).value))
+    if not re.fullmatch(r"(?i)[-+]?([0-9]+\.?[0-9]*|\.[0-9]+)(e[-+]?[0-9]+)?", text) or math.isinf(float(text)):
+        raise ValueError(f"text={text[:100]!r} is not a Float")
+    return Value.Float(float(text))
 
 
 def _divide_numbers(left: Any, right: Any) -> Any:
@@ -32,53 +77,114 @@ def _check_json_keys(value: Value.Base) -> Value.Base:
     return value
 
 
-class _WriteFunction(StdLib.StaticFunction):
-    """A write_* function that writes the resolved path of each File, so that the command can open it."""
+def _coerce_null(value: Value.Null, desired_type: Type.Base | None = None) -> Value.Base:
+    """miniwdl turns None into an empty String, which WDL 1.0's lenient type check would let reach a command."""
+    if desired_type and not desired_type.optional and not isinstance(desired_type, Type.Any):
+        raise ValueError(f"None is not of type {desired_type}")
+    return value
 
-    def __init__(self, function: StdLib.StaticFunction, resolve_files: Callable[[Value.Base], Value.Base]) -> None:
+
+def _coerce_string(value: Value.String, desired_type: Type.Base | None = None) -> Value.Base:
+    """miniwdl follows Python's syntax of numbers."""
+    if isinstance(desired_type, Type.Int | Type.Float):
+        return _parse_integer(value.value) if isinstance(desired_type, Type.Int) else _parse_float(value.value)
+    return _coerce_string_in_miniwdl(value, desired_type)
+
+
+def _set_expression(value: Value.Base, expression: Expr.Base) -> None:
+    """miniwdl also marks each item, so every use of an array in a scatter would take time linear in its length."""
+    value._expr = expression
+
+
+_coerce_string_in_miniwdl = Value.String.coerce
+Value.String.coerce = _coerce_string  # type: ignore[assignment]
+Value.Null.coerce = _coerce_null  # type: ignore[assignment]
+Value.Base.expr = property(vars(Value.Base)["expr"].fget, _set_expression)  # type: ignore[assignment]
+
+
+class FileAccess:
+    """Maps the values of Files to paths. The write_* functions create their files in `write_directory`."""
+
+    def __init__(self, write_directory: str) -> None:
+        self.write_directory = write_directory
+
+    def get_readable_path(self, value: str) -> str:
+        """Returns a path that this process can open."""
+        return value
+
+    def get_size(self, value: str) -> int:
+        return os.path.getsize(self.get_readable_path(value))
+
+    def get_visible_path(self, value: str) -> str:
+        """Returns the path or the URL at which the receiver of the value, a command or the user, finds the file."""
+        return value
+
+    def get_written_value(self, name: str) -> str:
+        """Returns the value of the file `name` of `write_directory`."""
+        return f"{self.write_directory}/{name}"
+
+    def make_visible(self, value: Value.Base) -> Value.Base:
+        return Value.rewrite_paths(value, lambda file: self.get_visible_path(file.value))
+
+
+class _WriteFunction(StdLib.StaticFunction):
+    """A write_* function that writes the visible path of each File, so that the reader can open it."""
+
+    def __init__(self, function: StdLib.StaticFunction, files: FileAccess) -> None:
         super().__init__(function.name, function.argument_types, function.return_type, function.F)
-        self._resolve_files = resolve_files
+        self._files = files
 
     def _call_eager(self, expr: Expr.Apply, arguments: list[Value.Base]) -> Value.Base:
-        return super()._call_eager(expr, [self._resolve_files(argument) for argument in arguments])
+        return super()._call_eager(expr, [self._files.make_visible(argument) for argument in arguments])
+
+
+class _SizeFunction(StdLib.EagerFunction):
+    """Needs no local copy of the files. Only the parser's own library infers types."""
+
+    def __init__(self, files: FileAccess) -> None:
+        self._files = files
+
+    def infer_type(self, expr: Expr.Apply) -> Type.Base:
+        return Type.Float()
+
+    def _call_eager(self, expr: Expr.Apply, arguments: list[Value.Base]) -> Value.Base:
+        files = arguments[0].value if isinstance(arguments[0], Value.Array) else arguments[:1]
+        size_bytes = sum(self._files.get_size(file.value) for file in files if file.value is not None)
+        return Value.Float(size_bytes / (_get_unit_size(arguments[1].value) if arguments[1:] else 1))
 
 
 class Library(StdLib.TaskOutputs):
-    """`resolve_path` maps the value of a File to a path that this process can open."""
-
-    def __init__(self, wdl_version: str, write_directory: str, resolve_path: Callable[[str], str]) -> None:
-        super().__init__(wdl_version, write_directory)  # type: ignore[no-untyped-call]
-        self._resolve_path = resolve_path
+    def __init__(self, wdl_version: str, files: FileAccess) -> None:
+        super().__init__(wdl_version, files.write_directory)  # type: ignore[no-untyped-call]
+        self.files = files
         self._div = StdLib._ArithmeticOperator("/", _divide_numbers)
         self._override_static("_rem", _compute_remainder)
         self._override_static("read_string", self._read_string)
-        for name in ("read_int", "read_float"):
-            self._override_static(name, partial(self._read_number, vars(self)[name].F))
+        self._override_static("read_int", lambda file: _parse_integer(self._read_string(file).value))
+        self._override_static("read_float", lambda file: _parse_float(self._read_string(file).value))
         write_json = vars(self)["write_json"].F
         self._override_static("write_json", lambda value: write_json(_check_json_keys(value)))
-
-    def resolve_files(self, value: Value.Base) -> Value.Base:
-        return Value.rewrite_paths(value, lambda file: self._devirtualize_filename(file.value))
-
-    def resolve_written_paths(self) -> None:
-        """Makes the write_* functions resolve paths. Inside a task, the values are resolved already."""
         for name in ("write_lines", "write_tsv", "write_map", "write_json"):
-            setattr(self, name, _WriteFunction(getattr(self, name), self.resolve_files))
+            setattr(self, name, _WriteFunction(getattr(self, name), files))
+        vars(self)["size"] = _SizeFunction(files)
 
     def _read_string(self, file: Value.File) -> Value.String:
         """Strips every trailing line break, where miniwdl strips one."""
-        return Value.String(Path(self._devirtualize_filename(file.value)).read_bytes().decode().rstrip("\r\n"))
-
-    def _read_number(self, read_value: Callable[[Value.File], Value.Base], file: Value.File) -> Value.Base:
-        text = self._read_string(file).value.strip()
-        if re.fullmatch(r"[-+]?0[0-9]+", text):
-            raise ValueError(f"text={text!r} has a leading zero, so it may be octal or decimal")
-        return read_value(file)
+        with open(self._devirtualize_filename(file.value), "rb") as stream:
+            return Value.String(stream.read().decode().rstrip("\r\n"))
 
     def _devirtualize_filename(self, filename: str) -> str:
-        return filename if os.path.dirname(filename) == self._write_dir else self._resolve_path(filename)
+        return self.files.get_readable_path(filename)
 
-    def _virtualize_filename(self, filename: str) -> str:
+    def _write(self, serialize: Callable[[Value.Base, IO[bytes]], None]) -> Callable[[Value.Base], Value.File]:
         """Names a written file after its content, so that a rerun produces the same value."""
-        path = Path(filename)
-        return str(path.replace(path.with_name(hashlib.sha256(path.read_bytes()).hexdigest()[:32])))
+
+        def write_value(value: Value.Base) -> Value.File:
+            serialize(value, buffer := io.BytesIO())
+            name = hashlib.sha256(buffer.getvalue()).hexdigest()[:32]
+            os.makedirs(self.files.write_directory, exist_ok=True)
+            with open(f"{self.files.write_directory}/{name}", "wb") as stream:
+                stream.write(buffer.getvalue())
+            return Value.File(self.files.get_written_value(name))
+
+        return write_value

@@ -6,87 +6,151 @@ The encoding omits source positions, so an edit of a document outdates only the 
 from __future__ import annotations
 
 import json
-from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 from WDL import Error, Expr, Type, Value
 
 from handoff.wdl import terms
 from handoff.wdl.terms import Term
 
-# The output that holds a call's CallRecord. It is no WDL identifier, so it differs from the other outputs.
+# These are no WDL identifiers, so they differ from the names of a call's own outputs.
 RECORD_OUTPUT = "values.json"
+COMPLETION_OUTPUT = "_completion"  # What `after` refers to. Its value is None.
+LENGTH_OUTPUT = "_length"  # Of the array of a split task.
+WORKFLOW_OUTPUTS_FILE = "outputs.json"
+WRITTEN_FILES_DIRECTORY = "written-files"
+# The script that starts a call's command, relative to the sandbox.
+LAUNCH_SCRIPT = "launch"
 
 
-@dataclass
-class Declaration:
+class Declaration(NamedTuple):
     name: str
     wdl_type: Type.Base
     expression: Expr.Base | None
 
 
-@dataclass
-class TaskDefinition:
+class TaskDefinition(NamedTuple):
     """A WDL task. Each declaration and each output follows those that it refers to."""
 
-    wdl_version: str
     declarations: list[Declaration]
     command: Expr.Base
     outputs: list[Declaration]
-    exit_attributes: dict[str, Expr.Base]
+    runtime: dict[str, Expr.Base]
 
 
-@dataclass
-class CallRequest:
-    """One shard of a call. It runs only if all `conditions` are true. `local_files` maps paths to input names."""
+class CallAction(NamedTuple):
+    """Runs one shard of a call. `runtime` overrides attributes of the definition."""
 
-    task_name: str
     definition_input: str
     inputs: dict[str, Term]
-    conditions: list[Term]
-    producer_names: list[str]
-    file_outputs: set[tuple[str, str]]
-    local_files: dict[str, str]
+    runtime: dict[str, Term]
+    has_unknown_memory: bool
 
 
-@dataclass
-class CallRecord:
-    """The outputs of a call. `files` maps each output's name to the paths of its files in that output's directory."""
+class SplitAction(NamedTuple):
+    """Evaluates an array or a condition, and writes a record for each of `item_indexes` that it has.
+
+    With `max_length`, those are all indexes, and a longer array is an error.
+    """
+
+    term: Term
+    item_indexes: list[int]
+    max_length: int | None
+    records_sizes: bool
+    stores_files: bool
+
+
+class OutputsAction(NamedTuple):
+    """Writes the outputs of the workflow to a results URL. Relative paths start at `client_directory`."""
+
+    outputs: dict[str, Term]
+    results_url: str
+    client_directory: str
+    delivered_outputs: list[str]
+
+
+class Request(NamedTuple):
+    """The work of one task, which fails if one of `prerequisites` cannot be evaluated.
+
+    `file_outputs` has the inputs with files of other tasks, and `source_files` maps paths and URLs to input names.
+    """
+
+    task_name: str
+    wdl_version: str
+    action: CallAction | SplitAction | OutputsAction
+    prerequisites: list[Term]
+    file_outputs: list[str]
+    source_files: dict[str, str]
+
+
+class StoredFile(NamedTuple):
+    """A File with the WDL value `value`, at `path` in the directory of its output."""
+
+    value: str
+    path: str
+    size_bytes: int
+
+
+class Record(NamedTuple):
+    """The values and the files of a task, by the name of the output."""
 
     values: dict[str, Value.Base]
-    files: dict[str, list[str]]
+    files: dict[str, list[StoredFile]]
 
 
-def format_call_path(task_name: str, relative_path: str) -> str:
-    """Returns the value of a File output outside any sandbox. It is the same in every attempt."""
-    return f"/handoff-call/{task_name}/{relative_path}"
+def get_record_name(output_name: str) -> str:
+    """Each item of a split task has its own record, which is absent if the array is shorter."""
+    return f"{output_name}.json" if output_name.isdigit() else RECORD_OUTPUT
 
 
 _CLASSES = {
     f"{module.__name__.rpartition('.')[2]}.{name}": member
-    for module in (Expr, Type, Value, terms)
+    for module in (Expr, Type, Value)
     for name, member in vars(module).items()
     if isinstance(member, type) and member.__module__ == module.__name__
-} | {member.__name__: member for member in (Declaration, TaskDefinition, CallRequest, CallRecord)}
+}
+_TUPLE_CLASSES: dict[str, Any] = {
+    name: member for name, member in (vars(terms) | globals()).items() if hasattr(member, "_fields")
+}
 _CLASS_NAMES = {member: name for name, member in _CLASSES.items()}
 _SCALAR_CLASSES = {"b": Value.Boolean, "i": Value.Int, "f": Value.Float, "s": Value.String, "p": Value.File}
 _SCALAR_TAGS: dict[type, str] = {member: tag for tag, member in _SCALAR_CLASSES.items()}
+_COLLECTION_CLASSES = {"list": list, "tuple": tuple, "set": set}
+_PLAIN_CLASSES = {type(None), bool, int, float, str}
 _OMITTED_ATTRIBUTES = ("pos", "_pos", "parent", "referee", "_expr")
 _NO_POSITION = Error.SourcePosition("", "", 0, 0, 0, 0)
+_JSON_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False)
+# The shards of a call share their syntax trees. An entry keeps its node alive, so that the id is not reused.
+_ENCODED_EXPRESSIONS: dict[int, tuple[Expr.Base, Any]] = {}
 
 
 def _encode_object(item: Any) -> Any:
     """Every list of the result starts with a tag that names the type of the object."""
-    if item is None or isinstance(item, bool | int | float | str):
+    item_class = type(item)
+    if item_class in _PLAIN_CLASSES:
         return item
-    if type(item) in _SCALAR_TAGS:
-        return [_SCALAR_TAGS[type(item)], item.value]
+    if item_class in _SCALAR_TAGS:
+        return [_SCALAR_TAGS[item_class], item.value]
+    if isinstance(item, (tuple, list)):
+        return [item_class.__name__, *map(_encode_object, item)]
     if isinstance(item, dict):
         return {key: _encode_object(member) for key, member in item.items()}
-    if isinstance(item, list | tuple | set):
-        return [type(item).__name__, *map(_encode_object, sorted(item) if isinstance(item, set) else item)]
-    attributes = {key: member for key, member in sorted(vars(item).items()) if key not in _OMITTED_ATTRIBUTES}
-    return [_CLASS_NAMES[type(item)], _encode_object(attributes)]
+    if isinstance(item, set):
+        return ["set", *map(_encode_object, sorted(item))]
+    if isinstance(item, str):
+        return str(item)  # A token of the parser.
+    if id(item) in _ENCODED_EXPRESSIONS:
+        return _ENCODED_EXPRESSIONS[id(item)][1]
+    # An attribute that has the value of its class is left out.
+    attributes = {
+        key: member
+        for key, member in sorted(vars(item).items())
+        if key not in _OMITTED_ATTRIBUTES and getattr(item_class, key, ...) is not member
+    }
+    data = [_CLASS_NAMES[item_class], *([_encode_object(attributes)] if attributes else [])]
+    if isinstance(item, Expr.Base):
+        _ENCODED_EXPRESSIONS[id(item)] = (item, data)
+    return data
 
 
 def _decode_object(data: Any) -> Any:
@@ -97,10 +161,12 @@ def _decode_object(data: Any) -> Any:
     tag = data[0]
     if tag in _SCALAR_CLASSES:
         return _SCALAR_CLASSES[tag](data[1])
-    if tag in ("list", "tuple", "set"):
-        return {"list": list, "tuple": tuple, "set": set}[tag](map(_decode_object, data[1:]))
+    if tag in _COLLECTION_CLASSES:
+        return _COLLECTION_CLASSES[tag](map(_decode_object, data[1:]))
+    if tag in _TUPLE_CLASSES:
+        return _TUPLE_CLASSES[tag](*map(_decode_object, data[1:]))
     item: Any = object.__new__(_CLASSES[tag])
-    vars(item).update(_decode_object(data[1]))
+    vars(item).update(*map(_decode_object, data[1:]))
     if isinstance(item, Expr.Base):
         item.pos = _NO_POSITION
     elif isinstance(item, Value.Base):
@@ -108,9 +174,19 @@ def _decode_object(data: Any) -> Any:
     return item
 
 
-def encode_message(message: TaskDefinition | CallRequest | CallRecord) -> str:
-    return json.dumps(_encode_object(message), separators=(",", ":"))
+def encode_message(message: TaskDefinition | Request | Record) -> str:
+    return _JSON_ENCODER.encode(_encode_object(message))
 
 
 def decode_message(text: str) -> Any:
     return _decode_object(json.loads(text))
+
+
+def read_message(path: str) -> Any:
+    with open(path, "rb") as stream:
+        return decode_message(stream.read().decode())
+
+
+def write_record(path: str, record: Record) -> None:
+    with open(path, "wb") as stream:
+        stream.write(encode_message(record).encode())

@@ -1,28 +1,45 @@
-"""Reads the outputs of finished calls, from a sandbox's in/ or from the results directory."""
+"""Reads the outputs of finished tasks, from a sandbox's in/ or from the results directory."""
 
 from __future__ import annotations
 
-from collections.abc import Iterable
-from pathlib import Path
-
 from WDL import Value
 
-from handoff.wdl.messages import RECORD_OUTPUT, CallRecord, decode_message, format_call_path
-from handoff.wdl.terms import CallOutput
+from handoff.wdl.messages import COMPLETION_OUTPUT, LENGTH_OUTPUT, Record, get_record_name, read_message
+from handoff.wdl.terms import CallOutput, Gate, WorkflowError
 
 
-class CallRecords:
-    """`paths` maps the value of each File output of `file_outputs` to its path."""
+class Records:
+    """Knows the Files of the outputs that it has read. `sizes` has their sizes, by their WDL values."""
 
-    def __init__(self, directory: Path, task_names: Iterable[str], file_outputs: set[tuple[str, str]]) -> None:
-        self._records: dict[str, CallRecord] = {
-            name: decode_message((directory / name / RECORD_OUTPUT).read_text()) for name in task_names
-        }
-        self.paths = {
-            format_call_path(task_name, path): str(directory / task_name / output_name / path)
-            for task_name, output_name in sorted(file_outputs)
-            for path in self._records[task_name].files.get(output_name, [])
-        }
+    def __init__(self, directory: str) -> None:
+        self._directory = directory
+        self._records: dict[str, Record] = {}
+        self._locations: dict[str, list[tuple[str, str]]] = {}
+        self.sizes: dict[str, int] = {}
+
+    def find_path(self, value: str, file_outputs: set[str]) -> str | None:
+        """Returns the path of a File in one of `file_outputs`, as TASK/OUTPUT/PATH."""
+        paths = (f"{output}/{path}" for output, path in self._locations.get(value, []) if output in file_outputs)
+        return next(paths, None)
 
     def get_output(self, output: CallOutput) -> Value.Base:
-        return self._records[output.task_name].values[output.output_name]
+        record = self._get_record(output.task_name, output.output_name)
+        return Value.Null() if output.output_name == COMPLETION_OUTPUT else record.values[output.output_name]
+
+    def is_open(self, gate: Gate) -> bool:
+        length: int = self._get_record(gate.task_name, LENGTH_OUTPUT).values[LENGTH_OUTPUT].value
+        return gate.item_index < length
+
+    def _get_record(self, task_name: str, output_name: str) -> Record:
+        name = f"{task_name}/{get_record_name(output_name)}"
+        if name not in self._records:
+            try:
+                self._records[name] = read_message(f"{self._directory}/{name}")
+            except FileNotFoundError:
+                # A record is read only behind open gates, so its task was not skipped.
+                raise WorkflowError(f"{task_name} has failed") from None
+            for file_output_name, files in self._records[name].files.items():
+                for file in files:
+                    self.sizes[file.value] = file.size_bytes
+                    self._locations.setdefault(file.value, []).append((f"{task_name}/{file_output_name}", file.path))
+        return self._records[name]

@@ -1,76 +1,126 @@
 """Terms stand for WDL values that may depend on the outputs of calls.
 
-The compiler builds them. A worker evaluates those of a call, and the client those of the workflow's outputs.
+The compiler builds them. A worker evaluates those of its task, and the client those of the workflow's outputs.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from typing import Any
+from collections.abc import Iterator
+from typing import Any, NamedTuple, Protocol
 
-from WDL import Env, Expr, StdLib, Type, Value
+from WDL import Env, Error, Expr, StdLib, Type, Value
 
 
 class WorkflowError(Exception):
     """An error whose message is complete, so that it is printed without a traceback."""
 
 
-@dataclass
-class Constant:
+EVALUATION_ERRORS = (Error.RuntimeError, WorkflowError, OSError, ValueError)
+
+
+class Gate(NamedTuple):
+    """Is open if the array of a split task has an item at `index`. A true condition counts as one item.
+
+    In a tuple of gates, each task runs only if the gates before it are open.
+    """
+
+    task_name: str
+    item_index: int
+
+
+class Constant(NamedTuple):
     value: Value.Base
 
 
-@dataclass
-class CallOutput:
+class Failure(NamedTuple):
+    """An error in a section that may not be reached, so that only its evaluation fails."""
+
+    message: str
+
+
+class CallOutput(NamedTuple):
+    """An output of a call, or an item of a split task, whose `output_name` is the index."""
+
     task_name: str
     output_name: str
     has_files: bool
     is_optional: bool
 
 
-@dataclass
-class ArrayTerm:
+class ArrayTerm(NamedTuple):
     items: list[Term]
 
 
-@dataclass
-class PairTerm:
+class PairTerm(NamedTuple):
     left: Term
     right: Term
 
 
-@dataclass
-class Guarded:
-    """Is `term` if `condition` is true, and None otherwise."""
+class Guarded(NamedTuple):
+    """Is `term` if all `gates` are open, and None otherwise."""
 
-    condition: Term
+    gates: tuple[Gate, ...]
     term: Term
 
 
-@dataclass
-class Defaulted:
+class Gathered(NamedTuple):
+    """The array of the `items` whose gates are open. If `is_prefix`, no such item follows one with a closed gate."""
+
+    items: list[Guarded]
+    is_prefix: bool
+
+
+class Indexed(NamedTuple):
+    """An item of an array. Its index is out of bounds unless all `gates` are open."""
+
+    gates: tuple[Gate, ...]
+    term: Term
+
+
+class Defaulted(NamedTuple):
     """Is `term`, or `default` if that is None."""
 
     term: Term
     default: Term
 
 
-@dataclass
-class Coercion:
+class Coercion(NamedTuple):
     wdl_type: Type.Base
     term: Term
 
 
-@dataclass
-class Deferred:
+class Deferred(NamedTuple):
     """An expression, with a term for each of its identifiers."""
 
     expression: Expr.Base
     bindings: dict[str, Term]
 
 
-Term = Constant | CallOutput | ArrayTerm | PairTerm | Guarded | Defaulted | Coercion | Deferred
+Term = (
+    Constant
+    | Failure
+    | CallOutput
+    | ArrayTerm
+    | PairTerm
+    | Guarded
+    | Gathered
+    | Indexed
+    | Defaulted
+    | Coercion
+    | Deferred
+)
+
+
+class OutputSource(Protocol):
+    """Both methods raise WorkflowError if the task has failed."""
+
+    def get_output(self, output: CallOutput) -> Value.Base: ...
+
+    def is_open(self, gate: Gate) -> bool: ...
+
+
+def describe_error(error: BaseException) -> str:
+    return str(error) or type(error).__name__
 
 
 def walk_expression(expression: Any) -> Iterator[Expr.Base]:
@@ -79,8 +129,15 @@ def walk_expression(expression: Any) -> Iterator[Expr.Base]:
         yield from walk_expression(child)
 
 
+_IDENTIFIERS: dict[int, tuple[Expr.Base, list[Expr.Ident]]] = {}
+
+
 def list_identifiers(expression: Expr.Base) -> list[Expr.Ident]:
-    return [node for node in walk_expression(expression) if isinstance(node, Expr.Ident)]
+    # Expressions are not hashable. The entry keeps its expression alive, so that the id is not reused.
+    if id(expression) not in _IDENTIFIERS:
+        identifiers = [node for node in walk_expression(expression) if isinstance(node, Expr.Ident)]
+        _IDENTIFIERS[id(expression)] = (expression, identifiers)
+    return _IDENTIFIERS[id(expression)][1]
 
 
 def contains_files(wdl_type: Type.Base) -> bool:
@@ -94,70 +151,36 @@ def list_paths(value: Value.Base) -> Iterator[str]:
         yield from list_paths(child)
 
 
-def evaluate_term(term: Term, library: StdLib.Base, get_output: Callable[[CallOutput], Value.Base]) -> Value.Base:
+def evaluate_term(term: Term, library: StdLib.Base, source: OutputSource) -> Value.Base:
     def evaluate_child(child: Term) -> Value.Base:
-        return evaluate_term(child, library, get_output)
+        return evaluate_term(child, library, source)
 
     if isinstance(term, Constant):
         return term.value
+    if isinstance(term, Coercion):
+        return evaluate_child(term.term).coerce(term.wdl_type)
+    if isinstance(term, Deferred):
+        environment: Env.Bindings[Value.Base] = Env.Bindings()
+        for name, wdl_type in {node.name: node.type for node in list_identifiers(term.expression)}.items():
+            environment = environment.bind(name, evaluate_child(term.bindings[name]).coerce(wdl_type))
+        return term.expression.eval(environment, library)
     if isinstance(term, CallOutput):
-        return get_output(term)
+        return source.get_output(term)
     if isinstance(term, ArrayTerm):
         return Value.Array(Type.Any(), [evaluate_child(item) for item in term.items])
+    if isinstance(term, Gathered):
+        items = [item.term for item in term.items if all(map(source.is_open, item.gates))]
+        return evaluate_child(ArrayTerm(items))
     if isinstance(term, PairTerm):
         left, right = evaluate_child(term.left), evaluate_child(term.right)
         return Value.Pair(left.type, right.type, (left, right))
-    if isinstance(term, Guarded):
-        return evaluate_child(term.term) if evaluate_child(term.condition).value else Value.Null()
+    if isinstance(term, Guarded | Indexed):
+        if all(map(source.is_open, term.gates)):
+            return evaluate_child(term.term)
+        if isinstance(term, Indexed):
+            raise WorkflowError(f"index={term.gates[-1].item_index} is out of bounds")
+        return Value.Null()
     if isinstance(term, Defaulted):
         value = evaluate_child(term.term)
         return evaluate_child(term.default) if isinstance(value, Value.Null) else value
-    if isinstance(term, Coercion):
-        return evaluate_child(term.term).coerce(term.wdl_type)
-    environment: Env.Bindings[Value.Base] = Env.Bindings()
-    for name, wdl_type in {node.name: node.type for node in list_identifiers(term.expression)}.items():
-        environment = environment.bind(name, evaluate_child(term.bindings[name]).coerce(wdl_type))
-    return term.expression.eval(environment, library)
-
-
-@dataclass
-class Dependencies:
-    """What the evaluation of some terms reads. A file is included only if its content may be read."""
-
-    task_names: set[str] = field(default_factory=set)
-    file_outputs: set[tuple[str, str]] = field(default_factory=set)
-    local_paths: set[str] = field(default_factory=set)
-
-    def add_term(self, term: Term, *, reads_files: bool) -> None:
-        children: list[Term] = []
-        if isinstance(term, Constant):
-            self.local_paths.update(list_paths(term.value) if reads_files else ())
-        elif isinstance(term, CallOutput):
-            self.task_names.add(term.task_name)
-            if reads_files and term.has_files:
-                self.file_outputs.add((term.task_name, term.output_name))
-        elif isinstance(term, ArrayTerm):
-            children = term.items
-        elif isinstance(term, PairTerm):
-            children = [term.left, term.right]
-        elif isinstance(term, Defaulted):
-            children = [term.term, term.default]
-        elif isinstance(term, Deferred):
-            self._add_expression(term.expression, term.bindings, reads_files)
-        else:
-            children = [term.term]
-            if isinstance(term, Guarded):
-                self.add_term(term.condition, reads_files=False)
-        for child in children:
-            self.add_term(child, reads_files=reads_files)
-
-    def _add_expression(self, expression: Any, bindings: dict[str, Term], reads_files: bool) -> None:
-        if isinstance(expression, Expr.Ident):
-            self.add_term(bindings[expression.name], reads_files=reads_files)
-        elif isinstance(expression, Expr.Apply):
-            if expression.function_name.startswith(("read_", "write_", "size")):
-                reads_files = True
-            elif expression.function_name in ("basename", "defined", "length"):
-                reads_files = False
-        for child in expression.children:
-            self._add_expression(child, bindings, reads_files)
+    raise WorkflowError(term.message)

@@ -1,0 +1,185 @@
+"""Runs one shard of a call: evaluates its inputs, runs its command in work/ and stores its outputs."""
+
+from __future__ import annotations
+
+import os
+import subprocess
+from typing import Any
+
+from WDL import Env, Type, Value
+
+from handoff.wdl.command import run_command
+from handoff.wdl.library import FileAccess, Library, parse_size
+from handoff.wdl.messages import (
+    RECORD_OUTPUT,
+    CallAction,
+    Declaration,
+    Record,
+    Request,
+    StoredFile,
+    TaskDefinition,
+    read_message,
+    write_record,
+)
+from handoff.wdl.sandbox import Sandbox, describe_errors, is_within
+from handoff.wdl.terms import WorkflowError, contains_files
+
+# The runner's interpreter counts toward the task's memory limit.
+RUNNER_MEMORY_BYTES = 128 << 20
+# The first that a task has decides which exit codes are allowed.
+EXIT_CODE_ATTRIBUTES = ("returnCodes", "return_codes", "continueOnReturnCode")
+# The specification defines glob() by the expansion and the order of Bash. A dangling link fails as an output.
+_GLOB_SCRIPT = (
+    'IFS=; for path in $1; do if [[ -f $path || -L $path && ! -e $path ]]; then printf "%s\\0" "$path"; fi; done'
+)
+
+
+class ExitCodeError(Exception):
+    """The command has exited with a code that the task does not allow."""
+
+    def __init__(self, exit_code: int) -> None:
+        super().__init__(f"command: exit_code={exit_code}")
+        self.exit_code = exit_code
+
+
+def _drop_missing_files(value: Value.Base, wdl_type: Type.Base, files: FileAccess) -> Value.Base:
+    """Replaces each missing optional file with None, and raises for any other. `value` is of type `wdl_type`."""
+
+    def drop_files(child: Value.Base, child_type: Type.Base) -> Value.Base:
+        return _drop_missing_files(child, child_type, files)
+
+    if isinstance(value, Value.File) and not os.path.isfile(path := files.get_readable_path(value.value)):
+        if wdl_type.optional and not os.path.exists(path):
+            return Value.Null()
+        raise WorkflowError(f"path={os.path.relpath(path, 'work')!r} is not an existing file")
+    if isinstance(value, Value.Array) and isinstance(wdl_type, Type.Array):
+        return Value.Array(wdl_type.item_type, [drop_files(item, wdl_type.item_type) for item in value.value])
+    if isinstance(value, Value.Pair) and isinstance(wdl_type, Type.Pair):
+        left, right = map(drop_files, value.value, (wdl_type.left_type, wdl_type.right_type))
+        return Value.Pair(wdl_type.left_type, wdl_type.right_type, (left, right))
+    if isinstance(value, Value.Map) and isinstance(wdl_type, Type.Map):
+        key_type, item_type = wdl_type.item_type
+        items = [(drop_files(key, key_type), drop_files(item, item_type)) for key, item in value.value]
+        return Value.Map(wdl_type.item_type, items)
+    if isinstance(value, Value.Struct) and isinstance(wdl_type, Type.StructInstance) and wdl_type.members:
+        members = wdl_type.members
+        return Value.Struct(wdl_type, {name: drop_files(value.value[name], members[name]) for name in members})
+    return value
+
+
+class _TaskFiles(FileAccess):
+    """Inside a task, the value of a File is its path for the command."""
+
+    def __init__(self, sandbox: Sandbox) -> None:
+        super().__init__(sandbox.write_directory)
+        self._sandbox = sandbox
+
+    def get_written_value(self, name: str) -> str:
+        return self._sandbox.get_written_value(name)
+
+    def get_readable_path(self, value: str) -> str:
+        sandbox = self._sandbox
+        path = sandbox.get_host_path(os.path.join(sandbox.visible_root, "work", value))
+        # Any other path would name a file of the worker instead of the container's.
+        if sandbox.has_container and not is_within(os.path.realpath(path), sandbox.root):
+            raise WorkflowError(f"path={value!r} leads out of the call's directory; copy the file there")
+        return path
+
+
+class CallRunner:
+    def __init__(self, request: Request, action: CallAction, sandbox: Sandbox) -> None:
+        self._task_name, self._action, self._sandbox = request.task_name, action, sandbox
+        self._definition: TaskDefinition = read_message(f"in/{action.definition_input}")
+        self._environment: Env.Bindings[Value.Base] = Env.Bindings()
+        self._files = _TaskFiles(sandbox)
+        self._library = Library(request.wdl_version, self._files)
+        self._library._override_static("stdout", lambda: Value.File(f"{sandbox.visible_root}/stdout"))
+        self._library._override_static("stderr", lambda: Value.File(f"{sandbox.visible_root}/stderr"))
+        self._library._override_static("glob", self._expand_glob)
+
+    def run_call(self, launch_arguments: list[str]) -> None:
+        os.mkdir("work")
+        for declaration in self._definition.declarations:
+            with describe_errors(f"declaration {declaration.name}"):
+                self._environment = self._environment.bind(declaration.name, self._evaluate_input(declaration))
+        with describe_errors("memory"):
+            memory = self._evaluate_attribute("memory") if self._action.has_unknown_memory else None
+            memory_bytes = None if memory is None else parse_size(memory) + RUNNER_MEMORY_BYTES
+        with describe_errors("command"):
+            text = self._definition.command.eval(self._environment, self._library).value
+            self._check_exit(run_command(text, launch_arguments, memory_bytes))
+            if self._sandbox.has_container:
+                self._translate_links()
+        record = Record({}, {})
+        for output in self._definition.outputs:
+            with describe_errors(f"output {output.name}"):
+                self._store_output(output, record)
+        write_record(f"out/{RECORD_OUTPUT}", record)
+
+    def _evaluate_declaration(self, declaration: Declaration) -> Value.Base:
+        if declaration.expression is None:
+            return Value.Null().coerce(declaration.wdl_type)
+        return declaration.expression.eval(self._environment, self._library).coerce(declaration.wdl_type)
+
+    def _evaluate_input(self, declaration: Declaration) -> Value.Base:
+        if declaration.name in self._action.inputs:
+            value = self._sandbox.evaluate_term(self._action.inputs[declaration.name])
+            if declaration.wdl_type.optional or not isinstance(value, Value.Null):
+                return self._sandbox.make_visible(value.coerce(declaration.wdl_type))
+        return self._evaluate_declaration(declaration)
+
+    def _evaluate_attribute(self, name: str) -> Any:
+        if name in self._action.runtime:
+            return self._sandbox.evaluate_term(self._action.runtime[name]).json
+        expression = self._definition.runtime.get(name)
+        return None if expression is None else expression.eval(self._environment, self._library).json
+
+    def _check_exit(self, exit_code: int) -> None:
+        names = sorted(EXIT_CODE_ATTRIBUTES, key=lambda name: name not in self._action.runtime)
+        allowed = next((value for value in map(self._evaluate_attribute, names) if value is not None), 0)
+        accepts_any_code = allowed is True or allowed == "*"
+        if not accepts_any_code and exit_code not in (allowed if isinstance(allowed, list) else [allowed]):
+            raise ExitCodeError(exit_code)
+        if self._evaluate_attribute("failOnStderr") is True and os.path.getsize("stderr") > 0:
+            raise WorkflowError("stderr is not empty, and failOnStderr=true")
+
+    def _translate_links(self) -> None:
+        """Points the command's absolute links at the same files outside its container."""
+        for directory, directory_names, file_names in os.walk("work"):
+            for path in (f"{directory}/{name}" for name in (*directory_names, *file_names)):
+                if os.path.islink(path) and is_within(target := os.readlink(path), self._sandbox.visible_root):
+                    os.unlink(path)
+                    os.symlink(self._sandbox.get_host_path(target), path)
+
+    def _expand_glob(self, pattern: Value.String) -> Value.Array:
+        sandbox = self._sandbox
+        relative_pattern = pattern.value.removeprefix(f"{sandbox.visible_root}/work/")
+        if sandbox.has_container and relative_pattern.startswith("/"):
+            raise WorkflowError(f"pattern={pattern.value!r} leads out of the call's directory")
+        text = subprocess.check_output(["bash", "-c", _GLOB_SCRIPT, "glob", relative_pattern], cwd="work")
+        return Value.Array(Type.File(), [Value.File(os.fsdecode(path)) for path in text.split(b"\0")[:-1]])
+
+    def _store_output(self, output: Declaration, record: Record) -> None:
+        work_directory = f"{self._sandbox.visible_root}/work"
+        files: dict[str, StoredFile] = {}
+
+        def store_file(file: Value.File | Value.Directory) -> str:
+            path = os.path.relpath(file.value, work_directory)
+            if path.startswith("../"):
+                path = "_" + os.path.normpath(file.value).removeprefix(self._sandbox.visible_root)
+            size_bytes = self._sandbox.store_file(
+                self._files.get_readable_path(file.value), f"out/{output.name}/{path}"
+            )
+            # The value names no sandbox, so it is the same in every attempt.
+            files[path] = StoredFile(f"/handoff-call/{self._task_name}/{path}", path, size_bytes)
+            return files[path].value
+
+        value = Value.rewrite_paths(
+            self._evaluate_declaration(output), lambda file: os.path.join(work_directory, file.value)
+        )
+        value = _drop_missing_files(value, output.wdl_type, self._files)
+        self._environment = self._environment.bind(output.name, value)
+        record.values[output.name] = Value.rewrite_paths(value, store_file)
+        if contains_files(output.wdl_type):
+            os.makedirs(f"out/{output.name}", exist_ok=True)
+            record.files[output.name] = list(files.values())

@@ -1,0 +1,91 @@
+"""Finds the outputs and the source files that the evaluation of terms reads."""
+
+from __future__ import annotations
+
+from enum import IntEnum
+from typing import Any
+
+from WDL import Expr
+
+from handoff.wdl.messages import RECORD_OUTPUT, get_record_name
+from handoff.wdl.terms import (
+    ArrayTerm,
+    CallOutput,
+    Coercion,
+    Constant,
+    Defaulted,
+    Deferred,
+    Gate,
+    Gathered,
+    Guarded,
+    Indexed,
+    PairTerm,
+    Term,
+    list_paths,
+)
+
+
+class Access(IntEnum):
+    """How much of the Files in a value is read. The size of a task's file is in its record."""
+
+    NAME = 0
+    SIZE = 1
+    CONTENT = 2
+
+
+class Dependencies:
+    """The reads of a task that runs only if all `open_gates` are open.
+
+    `inputs` tells for each output whether it is required. An output behind another gate is not, as it may be absent.
+    """
+
+    def __init__(self, open_gates: tuple[Gate, ...] = ()) -> None:
+        self._open_gates = open_gates
+        self.inputs = {f"{gate.task_name}/{get_record_name(str(gate.item_index))}": True for gate in open_gates}
+        self.file_outputs: set[str] = set()
+        self.sized_tasks: set[str] = set()
+        self.source_paths: set[str] = set()
+
+    def add_term(self, term: Term, access: Access, is_required: bool = True) -> None:
+        if isinstance(term, Constant):
+            if access:
+                self.source_paths.update(list_paths(term.value))
+        elif isinstance(term, CallOutput):
+            self._add_input(f"{term.task_name}/{get_record_name(term.output_name)}", is_required)
+            if term.has_files and access == Access.CONTENT:
+                name = f"{term.task_name}/{term.output_name}"
+                self.file_outputs.add(name)
+                self._add_input(name, is_required)
+            elif term.has_files and access == Access.SIZE:
+                self.sized_tasks.add(term.task_name)
+        elif isinstance(term, Coercion):
+            self.add_term(term.term, access, is_required)
+        elif isinstance(term, Guarded | Indexed):
+            for gate in term.gates:
+                self._add_input(f"{gate.task_name}/{RECORD_OUTPUT}", is_required)
+                is_required = is_required and gate in self._open_gates
+            self.add_term(term.term, access, is_required)
+        elif isinstance(term, ArrayTerm | Gathered):
+            for item in term.items:
+                self.add_term(item, access, is_required)
+        elif isinstance(term, PairTerm | Defaulted):
+            for child in term:
+                self.add_term(child, access, is_required)
+        elif isinstance(term, Deferred):
+            self._add_expression(term.expression, term.bindings, access, is_required)
+
+    def _add_input(self, name: str, is_required: bool) -> None:
+        self.inputs[name] = is_required or self.inputs.get(name, False)
+
+    def _add_expression(self, expression: Any, bindings: dict[str, Term], access: Access, is_required: bool) -> None:
+        if isinstance(expression, Expr.Ident):
+            self.add_term(bindings[expression.name], access, is_required)
+        elif isinstance(expression, Expr.Apply):
+            if expression.function_name.startswith(("read_", "write_")):
+                access = Access.CONTENT
+            elif expression.function_name == "size":
+                access = Access.SIZE
+            elif expression.function_name in ("basename", "defined", "length"):
+                access = Access.NAME
+        for child in expression.children:
+            self._add_expression(child, bindings, access, is_required)

@@ -1,0 +1,58 @@
+"""The unrolled workflow, which the compiler produces and the job builder turns into tasks."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from WDL import Tree
+
+from handoff.wdl.runtime import Requirements
+from handoff.wdl.terms import Gate, Term
+
+
+class Context(NamedTuple):
+    """The position of a scope in the unrolled workflow. Its tasks are skipped unless all `gates` are open."""
+
+    qualified_name: str
+    shard_suffix: str = ""
+    gates: tuple[Gate, ...] = ()
+    prerequisites: tuple[Term, ...] = ()
+
+    @property
+    def task_name(self) -> str:
+        return self.qualified_name + self.shard_suffix
+
+
+@dataclass
+class Call:
+    """One shard of a call of a task. `runtime` has the attributes that the inputs file sets."""
+
+    context: Context
+    node: Tree.Call | Tree.Task
+    task: Tree.Task
+    inputs: dict[str, Term]
+    runtime: dict[str, Term]
+    requirements: Requirements
+
+
+@dataclass
+class Split:
+    """A task that evaluates a condition or an array, and has an optional output for each of `item_indexes`."""
+
+    context: Context
+    node: Tree.WorkflowNode
+    term: Term
+    item_indexes: set[int]
+    max_length: int | None = None
+
+
+@dataclass
+class Plan:
+    """A split follows the splits whose items it reads."""
+
+    name: str
+    wdl_version: str
+    calls: list[Call] = field(default_factory=list)
+    splits: list[Split] = field(default_factory=list)
+    outputs: dict[str, Term] = field(default_factory=dict)

@@ -1,0 +1,94 @@
+"""The files of one task on a worker. The process runs in the sandbox, which has in/ and out/."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from WDL import Value
+
+from handoff.wdl.library import FileAccess, Library
+from handoff.wdl.messages import Request
+from handoff.wdl.records import Records
+from handoff.wdl.terms import EVALUATION_ERRORS, Term, WorkflowError, describe_error, evaluate_term
+
+# Where a container has the sandbox; see docs/containers.md.
+_CONTAINER_ROOT = "/var/opt/handoff-task/work"
+
+
+@contextmanager
+def describe_errors(subject: str) -> Iterator[None]:
+    try:
+        yield
+    except EVALUATION_ERRORS as error:
+        raise WorkflowError(f"{subject}: {describe_error(error)}") from error
+
+
+def is_within(path: str, directory: str) -> bool:
+    return f"{path}/".startswith(f"{directory}/")
+
+
+class Sandbox(FileAccess):
+    """Evaluates the terms of a request. This process has the sandbox at `root`, and the command at `visible_root`.
+
+    The command gets its input files as links under inputs/, with one directory for each original directory.
+    """
+
+    def __init__(self, request: Request, has_container: bool) -> None:
+        self.root = os.getcwd()
+        self.visible_root = _CONTAINER_ROOT if has_container else self.root
+        self.has_container = has_container
+        self.records = Records("in")
+        super().__init__(f"{self.root}/written")
+        self._source_files = request.source_files
+        self._file_outputs = set(request.file_outputs)
+        self._link_directories: dict[str, str] = {}
+        self._library = Library(request.wdl_version, self)
+
+    def evaluate_term(self, term: Term) -> Value.Base:
+        return evaluate_term(term, self._library, self.records)
+
+    def get_host_path(self, visible_path: str) -> str:
+        is_inside = is_within(visible_path, self.visible_root)
+        return self.root + visible_path.removeprefix(self.visible_root) if is_inside else visible_path
+
+    def get_written_value(self, name: str) -> str:
+        return f"{self.visible_root}/written/{name}"
+
+    def is_written(self, value: str) -> bool:
+        return value == self.get_written_value(os.path.basename(value))
+
+    def get_readable_path(self, value: str) -> str:
+        return self.get_host_path(value) if self.is_written(value) else f"{self.root}/in/{self._find_input(value)}"
+
+    def get_size(self, value: str) -> int:
+        return self.records.sizes[value] if value in self.records.sizes else super().get_size(value)
+
+    def get_visible_path(self, value: str) -> str:
+        if self.is_written(value):
+            return value
+        next_directory = f"inputs/{len(self._link_directories)}"
+        directory = self._link_directories.setdefault(os.path.normpath(os.path.dirname(value)), next_directory)
+        link = f"{directory}/{os.path.basename(value)}"
+        if not os.path.islink(link):
+            os.makedirs(directory, exist_ok=True)
+            os.symlink(f"../../in/{self._find_input(value)}", link)
+        return f"{self.visible_root}/{link}"
+
+    def store_file(self, source: str, target: str) -> int:
+        """Makes the file `source` appear at `target` in out/, and returns its size."""
+        source = os.path.realpath(source)
+        if not os.path.lexists(target):
+            os.makedirs(os.path.dirname(target), exist_ok=True)
+            # The worker replaces a symbolic link with a copy. A hard link avoids that, but must not share an input.
+            if is_within(source, self.root) and not is_within(source, f"{self.root}/in"):
+                os.link(source, target)
+            else:
+                os.symlink(os.path.relpath(source, os.path.dirname(target)), target)
+        return os.path.getsize(source)
+
+    def _find_input(self, value: str) -> str:
+        if name := self._source_files.get(value) or self.records.find_path(value, self._file_outputs):
+            return name
+        raise WorkflowError(f"path={value!r} is neither an input file of the workflow nor a File output of a call")
