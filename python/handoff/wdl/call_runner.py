@@ -18,11 +18,12 @@ from handoff.wdl.messages import (
     Request,
     StoredFile,
     TaskDefinition,
+    get_item_output,
     read_message,
     write_record,
 )
 from handoff.wdl.sandbox import Sandbox, describe_errors, is_within
-from handoff.wdl.terms import WorkflowError, contains_files
+from handoff.wdl.terms import WorkflowError, list_paths
 
 # The runner's interpreter counts toward the task's memory limit.
 RUNNER_MEMORY_BYTES = 128 << 20
@@ -91,6 +92,7 @@ class CallRunner:
         self._task_name, self._action, self._sandbox = request.task_name, action, sandbox
         self._definition: TaskDefinition = read_message(f"in/{action.definition_input}")
         self._environment: Env.Bindings[Value.Base] = Env.Bindings()
+        self._work_directory = f"{sandbox.visible_root}/work"
         self._files = _TaskFiles(sandbox)
         self._library = Library(request.wdl_version, self._files)
         self._library._override_static("stdout", lambda: Value.File(f"{sandbox.visible_root}/stdout"))
@@ -110,10 +112,11 @@ class CallRunner:
             self._check_exit(run_command(text, launch_arguments, memory_bytes))
             if self._sandbox.has_container:
                 self._translate_links()
-        record = Record({}, {})
+        record = Record({}, [])
         for output in self._definition.outputs:
             with describe_errors(f"output {output.name}"):
                 self._store_output(output, record)
+        self._sandbox.remove_stored_files()
         write_record(f"out/{RECORD_OUTPUT}", record)
 
     def _evaluate_declaration(self, declaration: Declaration) -> Value.Base:
@@ -153,33 +156,43 @@ class CallRunner:
 
     def _expand_glob(self, pattern: Value.String) -> Value.Array:
         sandbox = self._sandbox
-        relative_pattern = pattern.value.removeprefix(f"{sandbox.visible_root}/work/")
+        relative_pattern = pattern.value.removeprefix(f"{self._work_directory}/")
         if sandbox.has_container and relative_pattern.startswith("/"):
             raise WorkflowError(f"pattern={pattern.value!r} leads out of the call's directory")
         text = subprocess.check_output(["bash", "-c", _GLOB_SCRIPT, "glob", relative_pattern], cwd="work")
         return Value.Array(Type.File(), [Value.File(os.fsdecode(path)) for path in text.split(b"\0")[:-1]])
 
+    def _get_relative_path(self, visible_path: str) -> str:
+        path = os.path.relpath(visible_path, self._work_directory)
+        is_outside = path.startswith("../")
+        return "_" + os.path.normpath(visible_path).removeprefix(self._sandbox.visible_root) if is_outside else path
+
+    def _get_stable_value(self, visible_path: str) -> str:
+        """The value names no sandbox, so it is the same in every attempt."""
+        return f"/handoff-call/{self._task_name}/{self._get_relative_path(visible_path)}"
+
+    def _store_files(self, name: str, value: Value.Base, record: Record) -> None:
+        """Records the Files of `value`, and writes the task's output `name` if it has one. That may be empty."""
+        is_directory, prefix = self._action.file_outputs.get(name), f"{self._task_name}/"
+        for visible_path in dict.fromkeys(list_paths(value)):
+            source, stable_value = self._files.get_readable_path(visible_path), self._get_stable_value(visible_path)
+            path = f"{name}/{self._get_relative_path(visible_path)}" if is_directory else name
+            record.files.append(StoredFile(stable_value, prefix + name, prefix + path, os.path.getsize(source)))
+            if is_directory is not None:
+                self._sandbox.store_file(source, f"out/{path}")
+        if is_directory:
+            os.makedirs(f"out/{name}", exist_ok=True)
+        elif is_directory is not None and isinstance(value, Value.Null):
+            open(f"out/{name}", "wb").close()
+
     def _store_output(self, output: Declaration, record: Record) -> None:
-        work_directory = f"{self._sandbox.visible_root}/work"
-        files: dict[str, StoredFile] = {}
-
-        def store_file(file: Value.File | Value.Directory) -> str:
-            path = os.path.relpath(file.value, work_directory)
-            if path.startswith("../"):
-                path = "_" + os.path.normpath(file.value).removeprefix(self._sandbox.visible_root)
-            size_bytes = self._sandbox.store_file(
-                self._files.get_readable_path(file.value), f"out/{output.name}/{path}"
-            )
-            # The value names no sandbox, so it is the same in every attempt.
-            files[path] = StoredFile(f"/handoff-call/{self._task_name}/{path}", path, size_bytes)
-            return files[path].value
-
         value = Value.rewrite_paths(
-            self._evaluate_declaration(output), lambda file: os.path.join(work_directory, file.value)
+            self._evaluate_declaration(output), lambda file: os.path.join(self._work_directory, file.value)
         )
         value = _drop_missing_files(value, output.wdl_type, self._files)
         self._environment = self._environment.bind(output.name, value)
-        record.values[output.name] = Value.rewrite_paths(value, store_file)
-        if contains_files(output.wdl_type):
-            os.makedirs(f"out/{output.name}", exist_ok=True)
-            record.files[output.name] = list(files.values())
+        record.values[output.name] = Value.rewrite_paths(value, lambda file: self._get_stable_value(file.value))
+        self._store_files(output.name, value, record)
+        for index, item in enumerate(value.value if isinstance(value, Value.Array) else []):
+            if (name := get_item_output(output.name, index)) in self._action.file_outputs:
+                self._store_files(name, item, record)

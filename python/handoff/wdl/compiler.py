@@ -189,7 +189,9 @@ class _Scope:
 
     def _add_split(self, name: str, node: Any, term: Term, indexes: set[int], max_length: int | None = None) -> Split:
         context = Context(f"{self._context.qualified_name}.{name}", self._context.shard_suffix, self._context.gates)
-        self._compilation.plan.splits.append(split := Split(context, node, term, indexes, max_length))
+        array = strip_coercions(term)
+        array_output = array.file_output if isinstance(array, CallOutput) and not array.output_name.isdigit() else None
+        self._compilation.plan.splits.append(split := Split(context, node, term, indexes, max_length, array_output))
         return split
 
     def _make_child(self, section: Tree.WorkflowSection, shard_suffix: str, gates: tuple[Gate, ...]) -> _Scope:
@@ -271,14 +273,16 @@ def _is_literal_input_file(declaration: Tree.Decl, task: Tree.Task) -> bool:
 def _make_item(split: Split, index: int, array_type: Type.Base) -> Guarded:
     name = split.context.task_name
     is_optional = not isinstance(array_type, Type.Array) or array_type.item_type.optional
-    return Guarded((Gate(name, index),), CallOutput(name, str(index), contains_files(array_type), is_optional))
+    file_output = split.get_file_output(index) if contains_files(array_type) else None
+    return Guarded((Gate(name, index),), CallOutput(name, str(index), file_output, is_optional))
 
 
 def _make_call_output(task_name: str, task: Tree.Task, output_name: str) -> CallOutput:
     if output_name == COMPLETION_OUTPUT:
-        return CallOutput(task_name, output_name, has_files=False, is_optional=False)
+        return CallOutput(task_name, output_name, file_output=None, is_optional=False)
     wdl_type = next(output.type for output in task.outputs if output.name == output_name)
-    return CallOutput(task_name, output_name, contains_files(wdl_type), wdl_type.optional)
+    file_output = f"{task_name}/{output_name}" if contains_files(wdl_type) else None
+    return CallOutput(task_name, output_name, file_output, wdl_type.optional)
 
 
 def compile_target(

@@ -43,7 +43,7 @@ class Dependencies:
         self._open_gates = open_gates
         self.inputs = {f"{gate.task_name}/{get_record_name(str(gate.item_index))}": True for gate in open_gates}
         self.file_outputs: set[str] = set()
-        self.sized_tasks: set[str] = set()
+        self.sized_outputs: set[str] = set()
         self.source_paths: set[str] = set()
 
     def add_term(self, term: Term, access: Access, is_required: bool = True) -> None:
@@ -52,12 +52,11 @@ class Dependencies:
                 self.source_paths.update(list_paths(term.value))
         elif isinstance(term, CallOutput):
             self._add_input(f"{term.task_name}/{get_record_name(term.output_name)}", is_required)
-            if term.has_files and access == Access.CONTENT:
-                name = f"{term.task_name}/{term.output_name}"
-                self.file_outputs.add(name)
-                self._add_input(name, is_required)
-            elif term.has_files and access == Access.SIZE:
-                self.sized_tasks.add(term.task_name)
+            if term.file_output and access == Access.CONTENT:
+                self.file_outputs.add(term.file_output)
+                self._add_input(term.file_output, is_required)
+            elif term.file_output and access == Access.SIZE:
+                self.sized_outputs.add(term.file_output)
         elif isinstance(term, Coercion):
             self.add_term(term.term, access, is_required)
         elif isinstance(term, Guarded | Indexed):

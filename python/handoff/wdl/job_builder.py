@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from WDL import Tree
+from WDL import Tree, Type
 
 from handoff.job import Job
 from handoff.wdl.call_runner import EXIT_CODE_ATTRIBUTES
@@ -28,6 +28,7 @@ from handoff.wdl.messages import (
     SplitAction,
     TaskDefinition,
     encode_message,
+    get_item_output,
     get_record_name,
 )
 from handoff.wdl.plan import Call, Context, Plan, Split
@@ -36,6 +37,7 @@ from handoff.wdl.terms import CallOutput, Guarded, Term, WorkflowError, contains
 
 # A longer request is uploaded, because one argument is limited to 131,071 bytes.
 _MAX_ARGUMENT_LENGTH = 100_000
+_EXIT_ATTRIBUTES = (*EXIT_CODE_ATTRIBUTES, "failOnStderr")
 _RUNNER_COMMAND = [sys.executable, str(Path(__file__).resolve().with_name("bootstrap.py"))]
 
 
@@ -57,7 +59,7 @@ def _sort_declarations(declarations: list[Tree.Decl]) -> list[Declaration]:
 
 def _make_definition(task: Tree.Task, has_unknown_memory: bool) -> TaskDefinition:
     """A known `memory` is left out, so that a change to it outdates no result."""
-    names = (*EXIT_CODE_ATTRIBUTES, "failOnStderr", *(["memory"] if has_unknown_memory else []))
+    names = (*_EXIT_ATTRIBUTES, *(["memory"] if has_unknown_memory else []))
     return TaskDefinition(
         declarations=_sort_declarations([*(task.inputs or []), *task.postinputs]),
         command=task.command,
@@ -82,38 +84,68 @@ class _TaskTemplate(NamedTuple):
 
     definition_input: str
     file_inputs: set[str]
-    file_outputs: list[str]
+    file_output_types: dict[str, Type.Base]
 
 
 class _JobBuilder:
+    """Which files a task stores depends on its readers. So all dependencies are found before any task is added."""
+
     def __init__(self, plan: Plan, directory: Path, resolves_images: bool) -> None:
         # WDL declares what a task reads through its File inputs, so handoff need not search the commands for paths.
         self.job = Job(plan.name, external={})
         self._plan, self._directory, self._resolves_images = plan, directory, resolves_images
         self._delivered = find_output_dependencies(plan)
-        self._read_outputs = set(self._delivered.file_outputs)
-        self._sized_tasks = set(self._delivered.sized_tasks)
+        self._read_outputs: set[str] = set()
+        self._sized_outputs: set[str] = set()
+        self._read_items: dict[str, set[int]] = {}
         self._file_inputs: dict[str, str] = {}
         self._source_inputs: dict[str, str] = {}
         self._templates: dict[tuple[int, bool], _TaskTemplate] = {}
+        self._note_reads(self._delivered)
 
-    def add_call(self, call: Call) -> None:
-        context, requirements = call.context, call.requirements
-        template = self._get_template(call.task, requirements.has_unknown_memory)
-        dependencies = Dependencies(context.gates)
+    def find_call_dependencies(self, call: Call) -> Dependencies:
+        template = self._get_template(call)
+        dependencies = Dependencies(call.context.gates)
         dependencies.inputs[template.definition_input] = True
         for name, term in call.inputs.items():
             dependencies.add_term(term, Access.CONTENT if name in template.file_inputs else Access.NAME)
-        runtime = {name: term for name, term in call.runtime.items() if name in (*EXIT_CODE_ATTRIBUTES, "failOnStderr")}
+        return self._note_reads(dependencies)
+
+    def find_split_dependencies(self, split: Split) -> Dependencies:
+        """Must follow those of all tasks that read its items, because it gets files only if they do."""
+        if split.array_output:
+            indexes = {index for index in split.item_indexes if split.get_file_output(index) in self._read_outputs}
+            self._read_items.setdefault(split.array_output, set()).update(indexes)
+        dependencies = Dependencies(split.context.gates)
+        dependencies.add_term(split.term, self._get_access(split))
+        return self._note_reads(dependencies)
+
+    def add_call(self, call: Call, dependencies: Dependencies) -> None:
+        context, requirements, template = call.context, call.requirements, self._get_template(call)
+        whole_types: dict[str, Type.Base] = {}
+        item_types: dict[str, Type.Base] = {}
+        for name, wdl_type in template.file_output_types.items():
+            indexes = sorted(self._read_items.get(output := f"{context.task_name}/{name}", ()))
+            if isinstance(wdl_type, Type.Array):
+                item_types |= {get_item_output(name, index): wdl_type.item_type for index in indexes}
+            if not indexes or output in self._read_outputs:
+                whole_types[name] = wdl_type
+        # The worker packs and unpacks a directory, but only there does a delivered file keep its name.
+        file_outputs = {
+            name: not isinstance(wdl_type, Type.File) or f"{context.task_name}/{name}" in self._delivered.inputs
+            for name, wdl_type in (whole_types | item_types).items()
+        }
+        runtime = {name: term for name, term in call.runtime.items() if name in _EXIT_ATTRIBUTES}
         self._add_task(
             context,
             call.node,
-            CallAction(template.definition_input, call.inputs, runtime, requirements.has_unknown_memory),
+            CallAction(template.definition_input, call.inputs, runtime, requirements.has_unknown_memory, file_outputs),
             [*context.prerequisites, *requirements.failures],
             dependencies,
             image=requirements.image if self._resolves_images else None,
-            outputs=[RECORD_OUTPUT, *template.file_outputs],
-            results=self._list_results(context, template.file_outputs),
+            outputs=[RECORD_OUTPUT, *whole_types],
+            optional_outputs=list(item_types) or None,
+            results=self._list_results(context, list(file_outputs)),
             # The command gets absolute paths, which many tools write into their outputs.
             constant_directory=requirements.image is None,
             cpus=requirements.cpu_count,
@@ -122,18 +154,11 @@ class _JobBuilder:
             retries=requirements.retry_count + len(requirements.memory_steps_bytes[1:]),
         )
 
-    def add_split(self, split: Split) -> None:
-        """Must follow all tasks that read its items, because it gets files only if they do."""
-        task_name, indexes = split.context.task_name, sorted(split.item_indexes)
-        stores_files = any(f"{task_name}/{index}" in self._read_outputs for index in indexes)
-        records_sizes = stores_files or task_name in self._sized_tasks
-        dependencies = Dependencies(split.context.gates)
-        dependencies.add_term(
-            split.term, Access.CONTENT if stores_files else Access.SIZE if records_sizes else Access.NAME
-        )
-        item_outputs = [get_record_name(str(index)) for index in indexes] + list(
-            map(str, indexes if stores_files else [])
-        )
+    def add_split(self, split: Split, dependencies: Dependencies) -> None:
+        indexes, access = sorted(split.item_indexes), self._get_access(split)
+        records_sizes, stores_files = access >= Access.SIZE, access == Access.CONTENT
+        item_outputs = [get_record_name(str(index)) for index in indexes]
+        item_outputs += [str(index) for index in indexes if stores_files]
         self._add_task(
             split.context,
             split.node,
@@ -153,7 +178,7 @@ class _JobBuilder:
                 raise WorkflowError(f"output of workflow {self._plan.name}: {reason}")
         contexts = [call.context for call in self._plan.calls] + [split.context for split in self._plan.splits]
         prerequisites: list[Term] = [
-            Guarded(context.gates, CallOutput(context.task_name, COMPLETION_OUTPUT, False, False))
+            Guarded(context.gates, CallOutput(context.task_name, COMPLETION_OUTPUT, None, False))
             for context in contexts
         ]
         has_relative_paths = any(make_absolute(path) != path for path in self._delivered.source_paths)
@@ -168,6 +193,17 @@ class _JobBuilder:
             optional_outputs=[WRITTEN_FILES_DIRECTORY],
             results=[WORKFLOW_OUTPUTS_FILE, WRITTEN_FILES_DIRECTORY],
         )
+
+    def _note_reads(self, dependencies: Dependencies) -> Dependencies:
+        self._read_outputs |= dependencies.file_outputs
+        self._sized_outputs |= dependencies.sized_outputs
+        return dependencies
+
+    def _get_access(self, split: Split) -> Access:
+        outputs = [split.get_file_output(index) for index in split.item_indexes]
+        if not self._read_outputs.isdisjoint(outputs):
+            return Access.SIZE if split.array_output else Access.CONTENT
+        return Access.NAME if self._sized_outputs.isdisjoint(outputs) else Access.SIZE
 
     def _list_results(self, context: Context, outputs: list[str]) -> list[str]:
         """Every record is a result, so that a resume need not repeat a task whose files nobody needs."""
@@ -185,8 +221,6 @@ class _JobBuilder:
     ) -> None:
         for term in prerequisites:
             dependencies.add_term(term, Access.NAME)
-        self._read_outputs |= dependencies.file_outputs
-        self._sized_tasks |= dependencies.sized_tasks
         task_name, inputs = context.task_name, dependencies.inputs
         source_files = {path: self._add_source(path, node, task_name) for path in sorted(dependencies.source_paths)}
         inputs.update(dict.fromkeys(source_files.values(), True))
@@ -210,14 +244,15 @@ class _JobBuilder:
             **keys,
         )
 
-    def _get_template(self, task: Tree.Task, has_unknown_memory: bool) -> _TaskTemplate:
+    def _get_template(self, call: Call) -> _TaskTemplate:
+        task, has_unknown_memory = call.task, call.requirements.has_unknown_memory
         key = (id(task), has_unknown_memory)
         if key not in self._templates:
             definition = _make_definition(task, has_unknown_memory)
             self._templates[key] = _TaskTemplate(
                 self._add_message(encode_message(definition)),
                 {declaration.name for declaration in definition.declarations if contains_files(declaration.wdl_type)},
-                [output.name for output in task.outputs if contains_files(output.type)],
+                {output.name: output.type for output in task.outputs if contains_files(output.type)},
             )
         return self._templates[key]
 
@@ -246,10 +281,12 @@ def build_job(plan: Plan, directory: Path, *, results_url: str | None, resolves_
     Without `resolves_images`, the job names no image, so that its validation contacts no registry.
     """
     builder = _JobBuilder(plan, directory, resolves_images)
-    for call in plan.calls:
-        builder.add_call(call)
+    call_dependencies = [builder.find_call_dependencies(call) for call in plan.calls]
+    split_dependencies = [builder.find_split_dependencies(split) for split in reversed(plan.splits)]
+    for call, dependencies in zip(plan.calls, call_dependencies, strict=True):
+        builder.add_call(call, dependencies)
+    for split, dependencies in zip(plan.splits, reversed(split_dependencies), strict=True):
+        builder.add_split(split, dependencies)
     if results_url:
         builder.add_outputs_task(results_url)
-    for split in reversed(plan.splits):
-        builder.add_split(split)
     return builder.job

@@ -39,18 +39,23 @@ class TaskDefinition(NamedTuple):
 
 
 class CallAction(NamedTuple):
-    """Runs one shard of a call. `runtime` overrides attributes of the definition."""
+    """Runs one shard of a call. `runtime` overrides attributes of the definition.
+
+    `file_outputs` names the outputs that it writes, and tells for each whether it is a directory or the file itself.
+    """
 
     definition_input: str
     inputs: dict[str, Term]
     runtime: dict[str, Term]
     has_unknown_memory: bool
+    file_outputs: dict[str, bool]
 
 
 class SplitAction(NamedTuple):
     """Evaluates an array or a condition, and writes a record for each of `item_indexes` that it has.
 
-    With `max_length`, those are all indexes, and a longer array is an error.
+    With `max_length`, those are all indexes, and a longer array is an error. Unless it `stores_files`, the records
+    name the outputs that have the files already.
     """
 
     term: Term
@@ -84,18 +89,24 @@ class Request(NamedTuple):
 
 
 class StoredFile(NamedTuple):
-    """A File with the WDL value `value`, at `path` in the directory of its output."""
+    """A File with the WDL value `value`. `path` is that of its `output`, as TASK/OUTPUT, or is below it."""
 
     value: str
+    output: str
     path: str
     size_bytes: int
 
 
 class Record(NamedTuple):
-    """The values and the files of a task, by the name of the output."""
+    """The values of a task, by the name of the output. A File may be in several outputs."""
 
     values: dict[str, Value.Base]
-    files: dict[str, list[StoredFile]]
+    files: list[StoredFile]
+
+
+def get_item_output(array_output: str, index: int) -> str:
+    """Returns the output in which a call stores one item of an array, for the shard that reads it."""
+    return f"{array_output}-{index}"
 
 
 def get_record_name(output_name: str) -> str:

@@ -37,7 +37,8 @@ class _DirectoryFiles(SourceFiles):
         return super().get_readable_path(self.get_visible_path(value))
 
     def get_size(self, value: str) -> int:
-        return self._records.sizes[value] if value in self._records.sizes else super().get_size(value)
+        size_bytes = self._records.find_size(value)
+        return super().get_size(value) if size_bytes is None else size_bytes
 
 
 def write_directory_outputs(
@@ -72,7 +73,8 @@ class _UrlFiles(FileAccess):
         return value if os.path.dirname(value) == self.write_directory else self._sandbox.get_readable_path(value)
 
     def get_size(self, value: str) -> int:
-        return self._records.sizes[value] if value in self._records.sizes else super().get_size(value)
+        size_bytes = self._records.find_size(value)
+        return super().get_size(value) if size_bytes is None else size_bytes
 
 
 def write_url_outputs(request: Request, action: OutputsAction, sandbox: Sandbox) -> None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from WDL import Tree
 
+from handoff.wdl.messages import get_item_output
 from handoff.wdl.runtime import Requirements
 from handoff.wdl.terms import Gate, Term
 
@@ -45,6 +46,11 @@ class Split:
     term: Term
     item_indexes: set[int]
     max_length: int | None = None
+    array_output: str | None = None
+
+    def get_file_output(self, index: int) -> str:
+        """The call that has `array_output` stores the files of each item itself, so that the split copies none."""
+        return get_item_output(self.array_output, index) if self.array_output else f"{self.context.task_name}/{index}"
 
 
 @dataclass

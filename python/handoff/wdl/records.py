@@ -4,23 +4,24 @@ from __future__ import annotations
 
 from WDL import Value
 
-from handoff.wdl.messages import COMPLETION_OUTPUT, LENGTH_OUTPUT, Record, get_record_name, read_message
+from handoff.wdl.messages import COMPLETION_OUTPUT, LENGTH_OUTPUT, Record, StoredFile, get_record_name, read_message
 from handoff.wdl.terms import CallOutput, Gate, WorkflowError
 
 
 class Records:
-    """Knows the Files of the outputs that it has read. `sizes` has their sizes, by their WDL values."""
+    """`files` has the Files of the records that were read, by their WDL values."""
 
     def __init__(self, directory: str) -> None:
         self._directory = directory
         self._records: dict[str, Record] = {}
-        self._locations: dict[str, list[tuple[str, str]]] = {}
-        self.sizes: dict[str, int] = {}
+        self.files: dict[str, list[StoredFile]] = {}
 
     def find_path(self, value: str, file_outputs: set[str]) -> str | None:
-        """Returns the path of a File in one of `file_outputs`, as TASK/OUTPUT/PATH."""
-        paths = (f"{output}/{path}" for output, path in self._locations.get(value, []) if output in file_outputs)
-        return next(paths, None)
+        """Returns the path of a File in one of `file_outputs`."""
+        return next((file.path for file in self.files.get(value, []) if file.output in file_outputs), None)
+
+    def find_size(self, value: str) -> int | None:
+        return self.files[value][0].size_bytes if value in self.files else None
 
     def get_output(self, output: CallOutput) -> Value.Base:
         record = self._get_record(output.task_name, output.output_name)
@@ -38,8 +39,6 @@ class Records:
             except FileNotFoundError:
                 # A record is read only behind open gates, so its task was not skipped.
                 raise WorkflowError(f"{task_name} has failed") from None
-            for file_output_name, files in self._records[name].files.items():
-                for file in files:
-                    self.sizes[file.value] = file.size_bytes
-                    self._locations.setdefault(file.value, []).append((f"{task_name}/{file_output_name}", file.path))
+            for file in self._records[name].files:
+                self.files.setdefault(file.value, []).append(file)
         return self._records[name]

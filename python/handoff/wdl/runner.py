@@ -26,19 +26,23 @@ from handoff.wdl.sandbox import Sandbox
 from handoff.wdl.terms import EVALUATION_ERRORS, WorkflowError, describe_error, list_paths
 
 
-def _write_item(name: str, item: Value.Base, action: SplitAction, sandbox: Sandbox) -> None:
+def _write_item(task_name: str, name: str, item: Value.Base, action: SplitAction, sandbox: Sandbox) -> None:
     """The Files keep their values, so that a consumer finds them beside the other files of their call."""
     files: list[StoredFile] = []
     for value in dict.fromkeys(list_paths(item)) if action.records_sizes else ():
-        files.append(StoredFile(value, f"{len(files)}/{os.path.basename(value)}", sandbox.get_size(value)))
+        if value in sandbox.records.files and not action.stores_files:
+            files += sandbox.records.files[value]
+            continue
+        path = f"{name}/{len(files)}/{os.path.basename(value)}"
+        files.append(StoredFile(value, f"{task_name}/{name}", f"{task_name}/{path}", sandbox.get_size(value)))
         if action.stores_files:
-            sandbox.store_file(sandbox.get_readable_path(value), f"out/{name}/{files[-1].path}")
+            sandbox.store_file(sandbox.get_readable_path(value), f"out/{path}")
     if action.stores_files:
         os.makedirs(f"out/{name}", exist_ok=True)
-    write_record(f"out/{get_record_name(name)}", Record({name: item}, {name: files}))
+    write_record(f"out/{get_record_name(name)}", Record({name: item}, files))
 
 
-def _split_array(action: SplitAction, sandbox: Sandbox) -> None:
+def _split_array(task_name: str, action: SplitAction, sandbox: Sandbox) -> None:
     value = sandbox.evaluate_term(action.term)
     if not isinstance(value, Value.Boolean | Value.Array):
         raise WorkflowError(f"value={value} is neither an array nor a Boolean")
@@ -50,8 +54,8 @@ def _split_array(action: SplitAction, sandbox: Sandbox) -> None:
         )
     for index in action.item_indexes if action.max_length is None else range(len(items)):
         if index < len(items):
-            _write_item(str(index), items[index], action, sandbox)
-    write_record(f"out/{RECORD_OUTPUT}", Record({LENGTH_OUTPUT: Value.Int(len(items))}, {}))
+            _write_item(task_name, str(index), items[index], action, sandbox)
+    write_record(f"out/{RECORD_OUTPUT}", Record({LENGTH_OUTPUT: Value.Int(len(items))}, []))
 
 
 def _run_request(request: Request, container_arguments: list[str]) -> None:
@@ -61,7 +65,7 @@ def _run_request(request: Request, container_arguments: list[str]) -> None:
     if isinstance(request.action, CallAction):
         CallRunner(request, request.action, sandbox).run_call(container_arguments or ["bash", LAUNCH_SCRIPT])
     elif isinstance(request.action, SplitAction):
-        _split_array(request.action, sandbox)
+        _split_array(request.task_name, request.action, sandbox)
     else:
         from handoff.wdl.outputs import write_url_outputs  # Only one task of a job pays for its imports.
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from WDL import Value
 
@@ -44,6 +44,7 @@ class Sandbox(FileAccess):
         self._source_files = request.source_files
         self._file_outputs = set(request.file_outputs)
         self._link_directories: dict[str, str] = {}
+        self._linked_paths: set[str] = set()
         self._library = Library(request.wdl_version, self)
 
     def evaluate_term(self, term: Term) -> Value.Base:
@@ -63,7 +64,8 @@ class Sandbox(FileAccess):
         return self.get_host_path(value) if self.is_written(value) else f"{self.root}/in/{self._find_input(value)}"
 
     def get_size(self, value: str) -> int:
-        return self.records.sizes[value] if value in self.records.sizes else super().get_size(value)
+        size_bytes = self.records.find_size(value)
+        return super().get_size(value) if size_bytes is None else size_bytes
 
     def get_visible_path(self, value: str) -> str:
         if self.is_written(value):
@@ -76,17 +78,23 @@ class Sandbox(FileAccess):
             os.symlink(f"../../in/{self._find_input(value)}", link)
         return f"{self.visible_root}/{link}"
 
-    def store_file(self, source: str, target: str) -> int:
-        """Makes the file `source` appear at `target` in out/, and returns its size."""
+    def store_file(self, source: str, target: str) -> None:
+        """Makes the file `source` appear at `target` in out/."""
         source = os.path.realpath(source)
         if not os.path.lexists(target):
             os.makedirs(os.path.dirname(target), exist_ok=True)
             # The worker replaces a symbolic link with a copy. A hard link avoids that, but must not share an input.
             if is_within(source, self.root) and not is_within(source, f"{self.root}/in"):
                 os.link(source, target)
+                self._linked_paths.add(source)
             else:
                 os.symlink(os.path.relpath(source, os.path.dirname(target)), target)
-        return os.path.getsize(source)
+
+    def remove_stored_files(self) -> None:
+        """Removes the originals, because the worker copies an output that has several hard links."""
+        for path in self._linked_paths:
+            with suppress(PermissionError):
+                os.unlink(path)
 
     def _find_input(self, value: str) -> str:
         if name := self._source_files.get(value) or self.records.find_path(value, self._file_outputs):

@@ -39,11 +39,14 @@ class Failure(NamedTuple):
 
 
 class CallOutput(NamedTuple):
-    """An output of a call, or an item of a split task, whose `output_name` is the index."""
+    """An output of a call, or an item of a split task, whose `output_name` is the index.
+
+    `file_output` is the output of the job that has its files, as TASK/OUTPUT.
+    """
 
     task_name: str
     output_name: str
-    has_files: bool
+    file_output: str | None
     is_optional: bool
 
 
