@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import tarfile
 import threading
+from collections.abc import Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -19,11 +20,11 @@ PROGRAMS = ["bash", "cat", "env", "ln", "mkdir", "mktemp", "sleep", "touch"]
 MANIFEST_TYPE = "application/vnd.oci.image.manifest.v1+json"
 
 
-def create_image_directory(directory: Path, label: str) -> Path:
+def create_image_directory(directory: Path, label: str, extra_programs: Sequence[str] = ()) -> Path:
     """The image has `label` in /label, and the libraries that a build of handoff with a sanitizer needs."""
     for name in ("bin", "dev", "etc", "proc", "sys", "tmp", "var/tmp"):
         (directory / name).mkdir(parents=True)
-    programs = [str(shutil.which(name)) for name in PROGRAMS]
+    programs = [str(shutil.which(name)) for name in (*PROGRAMS, *extra_programs)]
     for program in programs:
         shutil.copy(program, directory / "bin")
     dependencies = subprocess.run(["ldd", *programs, BINARY], capture_output=True, text=True).stdout
