@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import argparse
+import contextlib
 import heapq
 import json
 import math
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -23,6 +25,7 @@ from workload import Task, get_producer_names, get_sleep_seconds, read_tasks
 SPEEDUP = 120
 SIZE_SCALE = 0.0005
 POLL_SECONDS = 0.02
+STARTUP_SECONDS = 1  # From the start of the workers until the submit.
 CLEANUP_TIMEOUT_SECONDS = 30
 # The scheduler tells machines apart by their boot ids.
 AS_OWN_MACHINE = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"']
@@ -41,6 +44,8 @@ class Fleet:
         self.workers: dict[int, tuple[subprocess.Popen[bytes], Path]] = {}
         self.zones: dict[int, str] = {}
         self.lifetimes: dict[int, int] = {}
+        self.slowdowns: dict[int, tuple[float, float]] = {}  # By worker, the time and the factor.
+        self.hung_task_descriptor: int | None = None
         # These follow from the faults alone, so that a worker's early exit cannot raise the bound.
         self.end_times: dict[int, float] = {}
         late_indexes = {fault.worker_index for fault in faults if fault.kind == "start"}
@@ -59,8 +64,29 @@ class Fleet:
             if fault.kind != "start":
                 delay_seconds = fault.duration_seconds + (fault.kind == "drain") * SPEEDUP
                 self.events.append(((fault.time_seconds + delay_seconds) / SPEEDUP, "start", fault.worker_index))
+        elif fault.kind == "slow_cpu":
+            self.slowdowns[fault.worker_index] = fault.time_seconds / SPEEDUP, fault.value
+        elif fault.kind == "hang_task":
+            self.events.append((fault.time_seconds / SPEEDUP, "hang", fault.worker_index))
+            self.events.append(((fault.time_seconds + fault.duration_seconds) / SPEEDUP, "wake", fault.worker_index))
         else:
             sys.exit(f"fault kind={fault.kind} needs --simulator")
+
+    def stop_task(self, index: int) -> bool:
+        """Sends SIGSTOP to the oldest task of the worker. Returns whether it has one."""
+        for process_id in sorted(int(name) for name in os.listdir("/proc") if name.isdigit()):
+            with contextlib.suppress(OSError):
+                is_task = Path(f"/proc/{process_id}/comm").read_text() == "synthetic_task\n"
+                if is_task and Path(f"/proc/{process_id}/cwd").readlink().is_relative_to(self.workers[index][1]):
+                    self.hung_task_descriptor = os.pidfd_open(process_id)
+                    signal.pidfd_send_signal(self.hung_task_descriptor, signal.SIGSTOP)
+                    return True
+        return False
+
+    def continue_task(self) -> None:
+        if self.hung_task_descriptor is not None:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self.hung_task_descriptor, signal.SIGCONT)
 
     def start_process(
         self, *arguments: object, prefix: Sequence[str] = (), stdout: int | None = None
@@ -98,6 +124,10 @@ class Fleet:
         boot_id_path = path.with_suffix(".id")
         boot_id_path.write_text(f"{uuid.uuid4()}\n")
         prefix = [*AS_OWN_MACHINE, str(boot_id_path)]
+        if index in self.slowdowns:
+            seconds, factor = self.slowdowns[index]
+            slow_from = time.monotonic() + STARTUP_SECONDS + seconds
+            prefix += ["env", f"SYNTHETIC_TASK_SLOWDOWN={factor}", f"SYNTHETIC_TASK_SLOW_FROM={slow_from}"]
         self.workers[index] = self.start_process("worker", "--directory", path, *options.split(), prefix=prefix), path
         self.end_times[index] = elapsed_seconds + self.lifetimes.get(index, math.inf)
 
@@ -108,6 +138,11 @@ class Fleet:
                 self.start_worker(index, elapsed_seconds)
             elif kind == "start":  # Its predecessor is still draining.
                 heapq.heappush(self.events, (elapsed_seconds + 0.2, kind, index))
+            elif kind == "hang":
+                if not self.stop_task(index):
+                    heapq.heappush(self.events, (elapsed_seconds + POLL_SECONDS, kind, index))
+            elif kind == "wake":
+                self.continue_task()
             elif index in self.workers:
                 process = self.workers[index][0]
                 self.end_times[index] = elapsed_seconds
@@ -117,8 +152,11 @@ class Fleet:
                 del self.workers[index]
                 self.processes.append(subprocess.Popen(["rm", "-rf", path], stderr=subprocess.DEVNULL))
 
-    def count_alive_cpus(self, elapsed_seconds: float) -> int:
-        return int(self.arguments.cpus) * sum(end_time > elapsed_seconds for end_time in self.end_times.values())
+    def count_alive_cpus(self, elapsed_seconds: float) -> float:
+        """A slow worker counts in proportion to its speed."""
+        factors = {index: factor for index, (seconds, factor) in self.slowdowns.items() if seconds <= elapsed_seconds}
+        indexes = [index for index, end_time in self.end_times.items() if end_time > elapsed_seconds]
+        return int(self.arguments.cpus) * sum(1 / factors.get(index, 1) for index in indexes)
 
     def measure_trailing_cpu_seconds(self) -> float:
         """Returns the capacity that the fleet holds after the job. A fixed fleet counts as released at once."""
@@ -183,6 +221,7 @@ def run_job(fleet: Fleet, job_path: Path, tasks: list[Task]) -> dict[str, Any]:
         "bound_s": round(bound_seconds, 1),
         "unused_capacity_share": round(1 - work_seconds / capacity_seconds, 3),
         "rerun_count": status["rerun_count"],
+        "backup_count": status.get("backup_count", 0),
         "moved_per_written": round(int(status["bytes_transferred"]) / int(status["bytes_written"]), 2),
         "max_store_file_count": store_file_count,
         "ratio": round(elapsed_seconds / bound_seconds, 3),
@@ -197,12 +236,13 @@ def run_on_processes(
     job_path, store_directory = directory / "job.jsonl", directory / "store"
     store_directory.mkdir()
     header = {"name": "night", "priority": 0} | ({"store": f"file://{store_directory}"} if arguments.store else {})
+    header |= {"speculate": True} if arguments.speculate else {}
     job_path.write_text(json.dumps(header) + "\n" + tasks_path.read_text())
     tasks, fleet = read_tasks(tasks_path), fleet_class(directory, arguments, faults)
     try:
         fleet.start_scheduler()
         fleet.start_workers()
-        time.sleep(1)
+        time.sleep(STARTUP_SECONDS)
         return run_job(fleet, job_path, tasks)
     finally:
         fleet.stop_processes()

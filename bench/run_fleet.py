@@ -24,7 +24,7 @@ from fleet_processes import SIZE_SCALE, SPEEDUP, Fleet, run_on_processes
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SIMULATOR_FIGURES = (
     "state makespan_s repeated_work_share moved_per_written written_gb cross_zone_gb spilled_gb peak_cluster_disk_gb"
-    " time_useful time_repeated time_overhead time_data_wait time_tail time_other_idle"
+    " time_useful time_repeated time_overhead time_data_wait time_tail time_other_idle backup_count"
 )
 
 
@@ -59,6 +59,7 @@ def run_simulator(directory: Path, arguments: argparse.Namespace, faults: list[F
     if arguments.scenario in ("notice", "turnover", "staggered"):
         options += f" --ephemeral --drain-timeout-s {get_drain_seconds(arguments.scenario)}"
     options += " --stated-zones" * any(fault.kind == "zone" for fault in faults) + " --store" * arguments.store
+    options += " --speculate" * arguments.speculate
     command = [arguments.simulator, "performance", job_path, "--fault-file", fault_path, *options.split()]
     process = subprocess.run(command, capture_output=True, text=True)
     figures = dict(re.findall(r"(\w+)=(\S+)", process.stdout))
@@ -84,6 +85,7 @@ def main() -> int:
     parser.add_argument("--workers", type=int, default=30)
     parser.add_argument("--cpus", type=int, default=16)
     parser.add_argument("--store", action="store_true", help="give the job a store")
+    parser.add_argument("--speculate", action="store_true", help="give every task speculate = true")
     parser.add_argument("--pool", action="store_true", help="let `handoff pool command` start up to --workers")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout-seconds", type=float, default=480, help="for real processes")

@@ -9,7 +9,8 @@
 // exit 1; the attempt number comes from HANDOFF_ATTEMPT. A bad input exits 99.
 //
 // --log-directory DIR is --log DIR/$HANDOFF_WORKER. SYNTHETIC_TASK_SLOWDOWN=F in the environment
-// emulates a slow machine: the task sleeps until it has taken F times as long.
+// emulates a slow machine: the task sleeps until it has taken F times as long. With
+// SYNTHETIC_TASK_SLOW_FROM=SECONDS, that applies only after this time of CLOCK_MONOTONIC.
 //
 // Build: cc -O3 -static -o synthetic_task synthetic_task.c
 #define _GNU_SOURCE
@@ -167,6 +168,8 @@ int main(int argc, char** argv) {
     write_output(argv[index], strtoull(separator + 1, NULL, 10), failing);
   }
   const char* slowdown = getenv("SYNTHETIC_TASK_SLOWDOWN");
+  const char* slow_from = getenv("SYNTHETIC_TASK_SLOW_FROM");
+  if (slow_from && atof(slow_from) > start_seconds) start_seconds = atof(slow_from);
   if (slowdown) sleep_for((atof(slowdown) - 1) * (get_monotonic_seconds() - start_seconds));
   log_event(failing ? "fail" : "finish");
   return failing;

@@ -11,7 +11,7 @@ import tempfile
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any, Literal
 
@@ -38,6 +38,8 @@ class JobStatus:
     peak_bytes_stored: int
     errors: list[str]
     notes: list[str]
+    backup_count: int = 0
+    stragglers: list[Mapping[str, Any]] = field(default_factory=list)
 
 
 class HandoffError(Exception):
@@ -63,7 +65,7 @@ class JobFailedError(HandoffError):
 
 def _parse_status(text: str) -> JobStatus:
     values = json.loads(text)
-    return JobStatus(**{field.name: values[field.name] for field in fields(JobStatus)})
+    return JobStatus(**{entry.name: values[entry.name] for entry in fields(JobStatus)})
 
 
 def _to_absolute_path(path: PathArgument) -> Path:

@@ -113,6 +113,7 @@ class Job:
         external: Mapping[str, str | os.PathLike[str]] | None = None,
         store: str | Literal[False] | None = None,
         container: str | os.PathLike[str] | Literal[False] | None = None,
+        speculate: bool | None = None,
     ) -> None:
         keys = {
             "name": name,
@@ -122,6 +123,7 @@ class Job:
             "env": env,
             "store": store,
             "container": _resolve_image(container),
+            "speculate": speculate,
         }
         self._keys = _convert_arguments(f"job {name!r}", keys)
         self._files: dict[str, str] = {}
@@ -170,6 +172,7 @@ class Job:
         keep_logs: bool | None = None,
         copy_inputs: bool | None = None,
         constant_directory: bool | None = None,
+        speculate: bool | None = None,
         array: str | None = None,
         max_concurrent: int | None = None,
     ) -> Task:
@@ -198,6 +201,7 @@ class Job:
             "keep_logs": keep_logs,
             "copy_inputs": copy_inputs,
             "constant_directory": constant_directory,
+            "speculate": speculate,
             "array": array,
             "max_concurrent": max_concurrent,
         }

@@ -125,6 +125,8 @@ std::string format_status(const pb::JobStatus& status) {
                                 {"Transferred", "bytes_transferred"},
                                 {"Stored", "bytes_stored"},
                                 {"Peak stored", "peak_bytes_stored"}};
+  if (status.backup_count() > 0) fields.push_back({"Backups", "backup_count"});
+  if (status.straggler_count() > 0) fields.push_back({"Stragglers", "straggler_count"});
   if (status.bytes_imported() > 0) fields.push_back({"Imported", "bytes_imported"});
   if (!status.results_url().empty())
     fields.insert(fields.end(), {{"Results URL", "results_url"}, {"Exported", "bytes_exported"}});
@@ -153,6 +155,14 @@ std::string format_status(const pb::JobStatus& status) {
                                                                             {"SKIPPED", "skipped"},
                                                                             {"FAILED", "failed"},
                                                                             {"MEAN RUN TIME", "mean_run_seconds"}}));
+  }
+  if (!status.stragglers().empty()) {
+    text += "\n" + format_table(list_messages(status.stragglers()), {{"STRAGGLER", "task"},
+                                                                     {"WORKER", "worker"},
+                                                                     {"RUN TIME", "run_seconds"},
+                                                                     {"EXPECTED", "expected_seconds"},
+                                                                     {"SPECULATE", "allows_backup"},
+                                                                     {"BACKUP ON", "backup_worker"}});
   }
   if (!status.notes().empty() || !status.errors().empty()) text += "\n";
   for (const std::string& note : status.notes()) text += fmt::format("Note: {}\n", note);

@@ -112,6 +112,7 @@ class GraphBuilder {
   const std::string job_path_;
   const CompileOptions& options_;
   GraphData data_;
+  bool speculates_ = false;  // The default of the job.
   absl::flat_hash_map<std::string, StringId> string_ids_;
   absl::flat_hash_map<StringId, uint32_t> array_indexes_;
   std::vector<uint32_t> array_sizes_;

@@ -325,6 +325,8 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"keep_logs", HANDOFF_KEY_PARSER(keys->command.settings.keep_logs = parse_boolean(value, key))},
     {"copy_inputs", HANDOFF_KEY_PARSER(keys->command.settings.copy_inputs = parse_boolean(value, key))},
     {"constant_directory", HANDOFF_KEY_PARSER(keys->command.settings.constant_directory = parse_boolean(value, key))},
+    {"speculate",
+     HANDOFF_KEY_PARSER(keys->command.settings.speculate = parse_boolean(value, key) ? 1 : kSpeculationDisabled)},
     {"max_concurrent", HANDOFF_KEY_PARSER(keys->max_concurrent = parse_integer(value, key, 0, INT32_MAX))},
 };
 
@@ -394,6 +396,7 @@ const KeyParser<JobKeys> kJobParsers[] = {
     {"hold_on_failure", parse_hold_duration},
     {"store", parse_store},
     {"container", HANDOFF_KEY_PARSER(keys->container = parse_container(value, key))},
+    {"speculate", HANDOFF_KEY_PARSER(keys->speculate = parse_boolean(value, key))},
     {"files", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->files))},
     {"external", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->external); keys->has_external_table = true)},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
@@ -426,6 +429,8 @@ void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   const auto member = object.FindMember("command");
   if (member == object.MemberEnd() || member->value.IsNull()) reject_job("the required key \"command\" is missing");
   set_retries(keys);
+  if (command.settings.speculate == 1 && command.settings.rerun == static_cast<uint8_t>(RerunMode::kNever))
+    reject_key({"speculate"}, R"(speculate = true may run a task twice, which rerun = "never" forbids)");
   warn_of_wildcards("outputs", keys->outputs, keys);
   warn_of_wildcards("optional_outputs", keys->optional_outputs, keys);
 }
@@ -458,7 +463,7 @@ bool is_job_line(const Value& object) {
   return !object.HasMember("command") &&
          (object.HasMember("files") || object.HasMember("external") || object.HasMember("env") ||
           object.HasMember("priority") || object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure") ||
-          object.HasMember("store") || object.HasMember("container"));
+          object.HasMember("store") || object.HasMember("container") || object.HasMember("speculate"));
 }
 
 }  // namespace handoff

@@ -17,6 +17,9 @@ namespace handoff {
 
 enum class JobFormat { kToml, kJsonLines };
 
+// The provisional TaskTemplate::speculate of `speculate = false`, which overrides the default of the job.
+inline constexpr uint16_t kSpeculationDisabled = 2;
+
 // What a task executes, and under which settings.
 struct TaskCommand {
   std::string arguments;                 // A list, as in TaskTemplate, that includes the wrapper and bash.
@@ -65,6 +68,7 @@ struct JobKeys {
   uint64_t hold_on_failure_ms = 0;
   std::optional<std::string> store_url;  // Empty for `false`.
   std::optional<std::string> container;  // Likewise.
+  bool speculate = false;
   FileEntries files;
   FileEntries external;
   bool has_external_table = false;  // It may be empty.

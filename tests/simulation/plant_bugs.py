@@ -46,8 +46,9 @@ def find_failure(copy: Path, seed_count: int, process_count: int) -> str | None:
         "--minimal-disks",
         "--exports",
         "--optional-outputs",
+        "--speculate --policy=hostile",
     ):
-        command = [f"{copy}/build/handoff_simulator", "faults", mode, *options]
+        command = [f"{copy}/build/handoff_simulator", "faults", *mode.split(), *options]
         output = subprocess.run(command, capture_output=True, text=True).stdout
         if failures := re.findall(r"^seed (\d+) failed: (.*?)(?: \(at .*)?$", output, re.MULTILINE):
             return "{}, seed {}: {}".format(mode, *min(failures, key=lambda failure: int(failure[0])))

@@ -57,6 +57,16 @@ function listOmissions(status, taskCount, failureCount) {
   return omissions.map((children) => createElement("p", "muted", ...children));
 }
 
+function listStragglers(status) {
+  const texts = status.stragglers.map((straggler) =>
+    `Straggler: ${straggler.task} has run for ${formatDuration(straggler.run_seconds)} on ${straggler.worker}, ` +
+    `against an expected ${formatDuration(straggler.expected_seconds)}` +
+    (straggler.backup_worker ? `; a backup attempt is on ${straggler.backup_worker}` : ""));
+  const omittedCount = status.straggler_count - texts.length;
+  if (omittedCount > 0) texts.push(`${formatCount(omittedCount)} more stragglers`);
+  return texts.map((text) => createElement("p", "note", text));
+}
+
 function createJobCard(job) {
   const { status, failures } = job;
   const taskCount = sumValues(Object.values(status.task_counts), Number);
@@ -66,6 +76,7 @@ function createJobCard(job) {
     formatProgress(status.task_counts.finished, taskCount, status.task_counts.skipped, " tasks", "skipped"),
     formatDuration(status.elapsed_seconds),
     `${formatCount(status.rerun_count)} reruns`,
+    ...(Number(status.backup_count) > 0 ? [`${formatCount(status.backup_count)} backup attempts`] : []),
     `${formatSize(status.bytes_written)} written`,
     `${formatSize(status.bytes_transferred)} moved`,
     ...(Number(status.bytes_imported) > 0 ? [`${formatSize(status.bytes_imported)} imported`] : []),
@@ -88,6 +99,7 @@ function createJobCard(job) {
       createElement("thead", "", createElement("tr", "", ...ARRAY_TITLES.map((title) => createElement("th", "", title)))),
       createElement("tbody", "", ...status.arrays.map(createArrayRow))),
     createGroup("notes", status.notes.map((note) => createElement("p", "note", note))),
+    createGroup("stragglers", listStragglers(status)),
     createGroup("failures", failures.map((failure) => createFailure(failure, status.errors.find((error) => isErrorOf(error, failure))))),
     createGroup("errors", otherErrors.map((error) => createElement("p", "error", error))),
     createGroup("omissions", listOmissions(status, taskCount, failures.filter((failure) => failure.is_final).length)));

@@ -11,21 +11,36 @@ namespace {
 // A busy machine delays any short task by about this much.
 constexpr double kMinExcessSeconds = 2;
 
-// Returns the run time of `task` on a typical worker if an attempt is a straggler after `elapsed_seconds`.
-std::optional<double> find_exceeded_estimate(const JobState& job, TaskIndex task, double elapsed_seconds) {
+}  // namespace
+
+double Stragglers::get_longest_mean_seconds(const Job& job) {
+  const auto [entry, is_new] = longest_mean_seconds_.try_emplace(job.get_id());
+  if (!is_new) return entry->second;
+  for (const ArrayProgress& array : job.arrays) {
+    if (array.finished_count > 0)
+      entry->second = std::max(entry->second, static_cast<double>(array.run_time_ms) / 1e3 / array.finished_count);
+  }
+  return entry->second;
+}
+
+std::optional<double> Stragglers::find_exceeded_estimate(const JobState& job, TaskIndex task, double elapsed_seconds) {
   constexpr double kDeviationCount = 3;
   constexpr double kMinFactor = 2;
   constexpr double kMaxFactor = 5;
-  // The time of an import is that of its source.
-  if (!job.model.has_sample(task) || job.job.graph->get_settings(task).is_import) return std::nullopt;
+  const TaskSettings& settings = job.job.graph->get_settings(task);
+  if (settings.is_import) return std::nullopt;  // Its time is that of its source.
+  if (!job.model.has_sample(task)) {
+    // The job's slowest step is a poor estimate, but without one the only task of a step could hang for ever.
+    if (!settings.speculate || !job.model.has_any_sample()) return std::nullopt;
+    const double seconds = get_longest_mean_seconds(job.job);
+    return elapsed_seconds < kMaxFactor * (seconds + kMinExcessSeconds) ? std::nullopt : std::optional(seconds);
+  }
   const TaskRow& row = job.job.get_row(task);
   const double seconds = std::max(job.model.get_sampled_seconds(task), row.has_committed() ? row.run_time_ms / 1e3 : 0);
   if (elapsed_seconds < std::max(kMinFactor * seconds, seconds + kMinExcessSeconds)) return std::nullopt;
   const double factor = std::min(std::exp(kDeviationCount * job.model.get_deviation(task)), kMaxFactor);
   return elapsed_seconds < factor * seconds ? std::nullopt : std::optional(seconds);
 }
-
-}  // namespace
 
 void Stragglers::handle_tick() {
   constexpr size_t kMaxReviewCount = 32;
@@ -59,6 +74,7 @@ void Stragglers::continue_scan() {
     if (now < next_scan_at_ || state_.jobs.empty()) return;
     next_scan_at_ = now + kScanIntervalUs;
     next_worker_position_ = 0;
+    longest_mean_seconds_.clear();
   }
   for (int64_t entry_count = 0; entry_count < kMaxEntryCount && next_worker_position_ < workers.size();) {
     const WorkerEntry& worker = state_.core.get_worker(workers[next_worker_position_++]);
@@ -69,7 +85,11 @@ void Stragglers::continue_scan() {
       const JobState& job = state_.get_job(key);
       const std::optional<double> seconds = find_exceeded_estimate(job, get_index(key), elapsed_seconds);
       const TaskRow& row = job.job.get_row(get_index(key));
-      if (!seconds || row.worker != worker.index) continue;
+      if (row.worker != worker.index) continue;
+      if (!seconds) {
+        stragglers_.erase(key);  // Later samples may have raised its estimate.
+        continue;
+      }
       Straggler& straggler = stragglers_[key];
       if (straggler.attempt != row.get_attempt()) straggler = {.attempt = row.get_attempt()};
       straggler.expected_seconds = *seconds;

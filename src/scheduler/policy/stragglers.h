@@ -27,6 +27,10 @@ class Stragglers {
     absl::InlinedVector<WorkerIndex, 2> used_workers;
   };
 
+  // Returns the largest mean run time of any array of `job`, as of the present scan.
+  double get_longest_mean_seconds(const Job& job);
+  // Returns the run time of `task` on a typical worker if an attempt is a straggler after `elapsed_seconds`.
+  std::optional<double> find_exceeded_estimate(const JobState& job, TaskIndex task, double elapsed_seconds);
   // Looks at the attempts of the next workers.
   void continue_scan();
   // Returns null if the attempt of `straggler` has ended.
@@ -41,6 +45,7 @@ class Stragglers {
   absl::btree_map<Key, Straggler> stragglers_;
   size_t next_worker_position_ = 0;  // In the list of live workers.
   TimeUs next_scan_at_ = 0;
+  absl::flat_hash_map<JobId, double> longest_mean_seconds_;
   Key last_reviewed_key_ = 0;
   absl::flat_hash_map<WorkerIndex, uint32_t> planned_slots_;  // In this tick, for backups that await their inputs.
 };

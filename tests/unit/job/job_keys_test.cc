@@ -205,6 +205,27 @@ tasks.plain = {for = "sample", inputs = "files/data", command = "x"})";
   }
 }
 
+TEST_F(JobKeysTest, SpeculateOfJobIsDefaultAndKeepsFingerprints) {
+  const std::string steps = R"(tasks.plain = {command = "x"}
+tasks.off = {command = "x", speculate = false}
+tasks.on = {command = "x", speculate = true}
+tasks.never = {command = "x", rerun = "never"})";
+  const auto list_speculating_tasks = [&] {
+    Strings names = get_task_names();
+    std::erase_if(names, [&](const std::string& name) { return !get_settings(name).speculate; });
+    return names;
+  };
+  load_job("job.toml", steps);
+  EXPECT_THAT(list_speculating_tasks(), ElementsAre("on"));
+  const uint64_t fingerprint = graph_->get_fingerprint(get_task("plain"));
+  load_job("job.toml", "speculate = true\n" + steps);
+  EXPECT_THAT(list_speculating_tasks(), UnorderedElementsAre("plain", "on"));
+  EXPECT_EQ(graph_->get_fingerprint(get_task("plain")), fingerprint);
+  load_job("job.jsonl", "{\"name\":\"t\",\"command\":\"x\"}\n{\"speculate\":true}");
+  EXPECT_THAT(list_speculating_tasks(), ElementsAre("t"));
+  expect_errors("job.toml", {{make_job("speculate = true\nrerun = 'never'"), "job.toml:3", "may run a task twice"}});
+}
+
 TEST_F(JobKeysTest, RefusesUnpairedSurrogateAndKeepsRawBytes) {
   load_job("job.jsonl", R"({"name":"t","command":"x","env":{"A":"\ud83d\ude00\\udce9","B":"caf)"
                         "\xe9\"}}");
