@@ -12,9 +12,14 @@ PromiseChecker::PromiseChecker(World& world)
     : world_(world),
       min_silence_us_(world.scenario.scheduler_options.lease_us * 7 / 10),
       replicas_(world,
-                [this](const ObjectId& id) {
+                [this](const ObjectId& id, const pb::Welcome& welcome) {
                   JobHistory& job = get_job(id.job);
                   const TaskIndex producer = job.graph.get_producer(id.object);
+                  // The turn of the Welcome may have dropped the attempt after resuming it.
+                  const AttemptId attempt = {id.job, producer, id.attempt};
+                  const auto is_attempt = [&](const pb::AttemptId& other) { return from_proto(other) == attempt; };
+                  if (job.is_dropped(attempt) && std::ranges::any_of(welcome.resumed_attempts(), is_attempt))
+                    return false;
                   const TaskRow& row = job.journaled.tasks[producer];
                   const bool is_dropped = job.hold_time && row.committed_attempt != id.attempt;
                   const bool is_current =

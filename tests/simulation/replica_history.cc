@@ -20,7 +20,7 @@ std::vector<uint32_t> list_workers(const World& world, const auto& is_listed) {
 
 }  // namespace
 
-ReplicaHistory::ReplicaHistory(const World& world, ReplicaPredicate is_saved)
+ReplicaHistory::ReplicaHistory(const World& world, KeptReplicaPredicate is_saved)
     : world_(world), is_saved_(std::move(is_saved)), workers_(world.workers.size()) {}
 
 uint64_t ReplicaHistory::get_worker_id(uint32_t worker) const {
@@ -126,7 +126,7 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       listing.last_inventory = std::move(inventory);
       std::erase_if(listing.replicas, [&](const auto& entry) { return !listing.last_inventory.contains(entry.first); });
       for (const auto& [id, content] : listing.last_inventory) {
-        if (kept_ids.contains(id) && is_saved_(id)) list_replica(worker_id, id, content);
+        if (kept_ids.contains(id) && is_saved_(id, message.welcome())) list_replica(worker_id, id, content);
       }
       for (const auto& [id, content] : listing.last_inventory) {
         if (!kept_ids.contains(id)) delete_replica(id);

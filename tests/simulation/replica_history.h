@@ -19,9 +19,10 @@ class ReplicaHistory {
  public:
   using DeleteHandler = std::function<void(const ObjectId& id, const ObjectContent& content, bool is_cache)>;
   using ReplicaPredicate = std::function<bool(const ObjectId& id)>;
+  using KeptReplicaPredicate = std::function<bool(const ObjectId& id, const pb::Welcome& welcome)>;
 
   // `is_saved` tells the outputs of committed attempts from those that a running attempt has put.
-  ReplicaHistory(const World& world, ReplicaPredicate is_saved);
+  ReplicaHistory(const World& world, KeptReplicaPredicate is_saved);
 
   // Of the directory that the machine has now.
   uint64_t get_worker_id(uint32_t worker) const;
@@ -120,7 +121,7 @@ class ReplicaHistory {
   ObjectId get_renamed_id(const Listing& listing, const ObjectId& id) const;
 
   const World& world_;
-  const ReplicaPredicate is_saved_;
+  const KeptReplicaPredicate is_saved_;
   std::map<uint64_t, Listing> listings_;  // By worker_id.
   std::vector<WorkerHistory> workers_;
   std::map<std::pair<JobId, ObjectIndex>, std::pair<ObjectId, ObjectContent>> renames_;
