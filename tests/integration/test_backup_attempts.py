@@ -1,6 +1,5 @@
 """`speculate`: a straggler gets a backup attempt, and the outputs of only one of the two count."""
 
-import os
 from collections.abc import Callable
 from pathlib import Path
 
@@ -33,7 +32,7 @@ inputs = ["work/early", "work/late"]
 outputs = "attempts"
 results = "attempts"
 speculate = false
-command = 'cat in/work/early in/work/late > out/attempts; [ "$part" != 3 ] || HOLD'
+command = 'cat in/work/early in/work/late > out/attempts'
 """
 
 
@@ -42,7 +41,7 @@ def test_backup_wins_across_a_scheduler_restart(
 ) -> None:
     cluster = start_cluster()
     job = JOB.replace("CONTROL", str(tmp_path)).replace("WAIT", make_wait_command(tmp_path / "finish"))
-    job_id = cluster.submit(job.replace("HOLD", make_wait_command(tmp_path / "end")))
+    job_id = cluster.submit(job)
     wait_until((tmp_path / "process-2").exists, "the backup has started")
     straggler = wait_until(
         lambda: next((entry for entry in cluster.get_status(job_id)["stragglers"] if entry["task"] == "work/3"), {})
@@ -50,15 +49,16 @@ def test_backup_wins_across_a_scheduler_restart(
     assert {straggler["worker"], straggler["backup_worker"]} == set(cluster.workers)
     assert "STRAGGLER" in cluster.run("status", job_id).stdout
 
+    process_path = Path("/proc", (tmp_path / "process-1").read_text().strip())
     cluster.kill_scheduler()
     cluster.start_scheduler()
+    cluster.wait_for_workers(cluster.workers)
+    assert process_path.exists()
     (tmp_path / "finish").touch()
     cluster.wait_for_task(job_id, "work/3", "finished")
-    process_id = int((tmp_path / "process-1").read_text())
-    wait_until(lambda: not os.path.exists(f"/proc/{process_id}"), "the first attempt is killed")
+    wait_until(lambda: not process_path.exists(), "the first attempt is killed")
     task = cluster.get_tasks(job_id)["work/3"]
     assert (task["attempt_count"], task["worker"]) == (2, straggler["backup_worker"])
 
-    (tmp_path / "end").touch()
     cluster.run("collect", job_id, "--results", results)
     assert read_tree(results)["read/3/attempts"] == "2\n2\n"

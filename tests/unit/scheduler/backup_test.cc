@@ -44,7 +44,7 @@ TEST_F(BackupTest, RefusesTaskWithoutSpeculate) {
 }
 
 TEST_F(BackupTest, CountsTowardsMaxConcurrent) {
-  start_task(R"("speculate":true,"max_concurrent":1)");
+  start_task(R"("speculate":true,"array":"a","max_concurrent":1)");
   EXPECT_EQ(commands_->assign_backup(kTask, 1), Refusal::kThrottled);
 }
 
