@@ -41,3 +41,16 @@ a simulated job. The policy now requests them when the gate's output appears.
 With a results URL, a resume repeated a sample whose width had changed in a rerun. The receipt of a chunk that was absent in both attempts had the split's old digest. Any result
 that a rerun leaves alone has that problem, so exporting the absent ones again would have fixed only one case, and exporting all would need bytes that are deleted by then.
 The client now takes the last receipts of a finished job as current, which is how a collector renews the records of a results directory.
+
+## What a skipped task costs
+
+A profile of `measure_scheduler.py skips --task-ms 0 --scale 0.25` on a busy machine gave this CPU time per task of the larger job.
+
+| Part | Time | Its largest item |
+|---|--:|---|
+| The client compiles the job | 1.7–2.1 µs | About a third is the hash table from axis values to tasks |
+| The scheduler parses and plans it | 1.3 µs | A fifth is the clearing of new pages |
+| The event loop, per skip | 3.3–3.8 µs | No function has over 4% of the loop |
+
+An instant emulated task costs the loop about 21 µs, and stands beside nine skipped ones. A ratio of 1.2 would so leave under 1 µs for all three parts, which no
+local change reaches, and none was made. It needs a graph that keeps the chunks of a step as a range until they exist, which was not built.
