@@ -16,8 +16,8 @@ for = "part"
 outputs = ["early", "late"]
 retries = 0
 command = '''
-echo "$HANDOFF_ATTEMPT" > out/early
-handoff put early
+echo "$HANDOFF_ATTEMPT" > file
+handoff put early file
 if [ "$part" = 3 ]; then
   echo $$ > "CONTROL/process-$HANDOFF_ATTEMPT"
   [ "$HANDOFF_ATTEMPT" != 1 ] || sleep infinity
@@ -49,7 +49,8 @@ def test_backup_wins_across_a_scheduler_restart(
     assert {straggler["worker"], straggler["backup_worker"]} == set(cluster.workers)
     assert "STRAGGLER" in cluster.run("status", job_id).stdout
 
-    process_path = Path("/proc", (tmp_path / "process-1").read_text().strip())
+    wait_until((tmp_path / "process-1").exists, "the first attempt has put its output")
+    process_path = Path("/proc", wait_until((tmp_path / "process-1").read_text).strip())
     cluster.kill_scheduler()
     cluster.start_scheduler()
     cluster.wait_for_workers(cluster.workers)
