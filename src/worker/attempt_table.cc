@@ -324,13 +324,16 @@ void AttemptTable::list_attempts(pb::Hello* hello) const {
   for (const auto& [id, sandbox] : sandbox_ids_) to_proto(id, hello->add_attempts());
 }
 
-void AttemptTable::exclude_unfinished_outputs(std::set<ObjectId>& ids) const {
+void AttemptTable::exclude_unfinished_outputs(std::vector<ObjectId>& ids) const {
+  std::vector<ObjectId> output_ids;
   for (const auto& [sandbox, attempt] : attempts_) {
     if (attempt.phase != Phase::kRunning && attempt.phase != Phase::kCollecting) continue;
     for (int index = 0; index < attempt.assign->spec().output_names_size(); ++index) {
-      ids.erase(attempt.get_output_id(index));
+      output_ids.push_back(attempt.get_output_id(index));
     }
   }
+  std::ranges::sort(output_ids);
+  std::erase_if(ids, [&](const ObjectId& id) { return std::ranges::binary_search(output_ids, id); });
 }
 
 }  // namespace handoff::worker

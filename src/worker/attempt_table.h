@@ -56,7 +56,7 @@ class AttemptTable {
 
   void list_attempts(pb::Hello* hello) const;
   // Removes the outputs that the host may be storing from `ids`.
-  void exclude_unfinished_outputs(std::set<ObjectId>& ids) const;
+  void exclude_unfinished_outputs(std::vector<ObjectId>& ids) const;
   bool is_empty() const { return attempts_.empty(); }
   // Whether short attempts are running and enough are queued to keep the CPUs busy.
   bool has_backlog() const {

@@ -365,16 +365,26 @@ void ReplicaTable::start_scan() {
   context_.effects.emplace_back(ScanDisk{});
 }
 
-uint64_t ReplicaTable::finish_scan(const std::set<ObjectId>& found_ids) {
+uint64_t ReplicaTable::finish_scan(std::span<const ObjectId> found_ids) {
+  std::vector<ObjectId> unlisted_ids;
+  std::vector<ObjectId> missed_ids;
+  auto next = found_ids.begin();
+  for (const auto& [id, replica] : replicas_) {
+    while (next != found_ids.end() && *next < id) unlisted_ids.push_back(*next++);
+    if (next != found_ids.end() && *next == id) {
+      ++next;
+    } else if (replica.predates_scan && replica.owner == 0) {
+      missed_ids.push_back(id);
+    }
+  }
+  unlisted_ids.insert(unlisted_ids.end(), next, found_ids.end());
   uint64_t orphan_count = 0;
-  for (const ObjectId& id : found_ids) {
-    if (replicas_.contains(id) || deletions_.contains(id) || deleted_during_scan_.contains(id)) continue;
+  for (const ObjectId& id : unlisted_ids) {
+    if (deletions_.contains(id) || deleted_during_scan_.contains(id)) continue;
     delete_file(id, 0);
     ++orphan_count;
   }
-  for (const auto& [id, replica] : replicas_) {
-    if (replica.predates_scan && replica.owner == 0 && !found_ids.contains(id)) verify_replica(id);
-  }
+  for (const ObjectId& id : missed_ids) verify_replica(id);
   is_scanning_ = false;
   deleted_during_scan_.clear();
   return orphan_count;

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -53,9 +54,9 @@ class ReplicaTable {
 
   // Emits ScanDisk unless a scan is running.
   void start_scan();
-  // Deletes the files that the index does not list and verifies the replicas that the scan missed. `found_ids` excludes
-  // outputs that are being stored. Returns the number of orphans.
-  uint64_t finish_scan(const std::set<ObjectId>& found_ids);
+  // Deletes the files that the index does not list and verifies the replicas that the scan missed. `found_ids` is
+  // sorted, has no duplicates, and excludes outputs that are being stored. Returns the number of orphans.
+  uint64_t finish_scan(std::span<const ObjectId> found_ids);
 
   // Emits the deletes, the downloads that may start, and the progress reports that are due.
   void issue_effects();

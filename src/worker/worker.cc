@@ -199,13 +199,16 @@ void Worker::dispatch_event(const ReplicaCorrupt& event) {
 }
 
 void Worker::dispatch_event(const DiskScanned& event) {
-  std::set<ObjectId> found_ids(event.replicas.begin(), event.replicas.end());
+  std::vector<ObjectId> found_ids = event.replicas;
+  std::ranges::sort(found_ids);
+  found_ids.erase(std::ranges::unique(found_ids).begin(), found_ids.end());
   attempts_.exclude_unfinished_outputs(found_ids);
   const uint64_t orphan_count = replicas_.finish_scan(found_ids) + event.stray_file_count;
   orphan_count_ += orphan_count;
   if (orphan_count > 0) context_.effects.emplace_back(Log{fmt::format("the disk scan found {} orphans", orphan_count)});
   for (const ObjectId& id : found_ids) {
-    if (replicas_.has_files(id.job)) context_.jobs.emplace(id.job, JobDirectoryState::kDropped);
+    if (!context_.jobs.contains(id.job) && replicas_.has_files(id.job))
+      context_.jobs.emplace(id.job, JobDirectoryState::kDropped);
   }
 }
 
