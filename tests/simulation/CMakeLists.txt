@@ -2,6 +2,11 @@ add_handoff_library(simulation handoff_scheduler handoff_worker handoff_job)
 target_include_directories(handoff_simulation PUBLIC ..)
 add_executable(handoff_simulator main.cc)
 target_link_libraries(handoff_simulator PRIVATE handoff_simulation)
+# With the product's allocator, the scheduler's CPU times are realistic. The sanitizers need their own.
+if(NOT HANDOFF_SANITIZER)
+  find_library(JEMALLOC_ARCHIVE libjemalloc.a REQUIRED)
+  target_link_libraries(handoff_simulator PRIVATE ${JEMALLOC_ARCHIVE})
+endif()
 
 # The fixed seeds of CI. A sanitizer makes each seed ten or more times slower, so those builds run the first tenth.
 set(seed_count 3000)
