@@ -76,6 +76,7 @@ struct PlacementProblem {
   float store_seconds_per_byte = 0;  // From the exit of a task until its outputs are saved.
   float cross_zone_factor = 1;       // Multiplies the cost of a byte between zones.
   float unclaimed_seconds = 0;       // For how long tasks without a home could keep all workers busy.
+  float open_work_share = 1;         // The share of the whole job's CPU time that has yet to run.
 
   bool accepts_task(uint32_t task, uint32_t worker) const {
     return get_slot_count(task, worker) > 0 && !is_avoided[tasks[task].demand * workers.size() + worker];

@@ -29,6 +29,9 @@ constexpr double kSavedBytePrice = 0.05;
 // So their price is raised, by at most kMaxBytePriceFactor, until moving every object costs this many times all tasks.
 constexpr double kMinTotalByteCost = 2;
 constexpr double kMaxBytePriceFactor = 100;
+// Below this share of open work, that cost falls with the square of the share. Few bytes are left to move then, and a
+// worker that is behind delays the whole job.
+constexpr double kFinalWorkShare = 0.4;
 // A task's margin also applies to this share of the transfer time of its bytes.
 constexpr float kByteMarginShare = 0.3;
 // The share of the transfers to a task that remains when its last producer finishes.
@@ -63,7 +66,9 @@ double compute_byte_price_factor(const PlacementProblem& problem) {
     link_rate += worker.link_rate;
   }
   const double link_seconds = 2 * bytes * slot_count / link_rate;
-  return std::clamp(kMinTotalByteCost * slot_seconds / (kAddedBytePrice * link_seconds), 1.0, kMaxBytePriceFactor);
+  const double share = std::min(1.0, problem.open_work_share / kFinalWorkShare);
+  return std::clamp(kMinTotalByteCost * share * share * slot_seconds / (kAddedBytePrice * link_seconds), 1.0,
+                    kMaxBytePriceFactor);
 }
 
 // Unclaimed tasks move the end away, so that balancing the claimed ones is worth fewer bytes. But outputs take disk

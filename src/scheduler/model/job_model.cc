@@ -6,6 +6,8 @@ namespace handoff {
 namespace {
 
 constexpr double kMinRunSeconds = 1e-3;
+// A path takes longer than the sum of its mean run times, because it waits and because its longest branch counts.
+constexpr double kPathMargin = 4;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ JobModel::JobModel(const Job& job)
       task_samples_{std::vector(job.tasks.size(), NAN), std::vector(job.tasks.size(), NAN)},
       factors_(job.tasks.size(), 1),
       run_seconds_(job.tasks.size(), 1),
-      bottom_levels_(job.tasks.size()) {
+      bottom_levels_(job.tasks.size()),
+      is_backfill_(job.tasks.size()) {
   std::vector<float>& sizes = task_samples_.log_output_bytes;
   for (const UploadRecord& upload : job.graph->get_uploads()) {
     float& size = sizes[job.graph->get_producer(upload.object)];
@@ -67,6 +70,8 @@ RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
   if (own.sample_count == job_.booking.classes[job_.plan->task_classes[task]].task_count &&
       own.sample_count > 1 + job_.tasks.size() / 64)
     next_sample_count_ = 0;
+  cpu_seconds_until_refresh_ -= get_cpu_seconds(task);
+  is_outdated_ |= cpu_seconds_until_refresh_ <= 0;
   check_estimate(own);
   return residual;
 }
@@ -109,13 +114,15 @@ void JobModel::set_factors(std::vector<float> factors) {
   is_outdated_ = true;
 }
 
-void JobModel::start_refresh(TimeUs now, double cluster_cpus) {
+void JobModel::start_refresh(TimeUs now, const ClusterCapacity& capacity) {
   constexpr double kPausePerTaskUs = 2;
   constexpr double kPausePerEdgeUs = 0.1;
   const JobPlan& plan = *job_.plan;
   unrefreshed_task_count_ = plan.task_order.size();
-  refreshed_cpu_seconds_ = 0;
-  cluster_cpus_ = cluster_cpus;
+  sums_ = {};
+  capacity_ = capacity;
+  backfill_selector_.reset();
+  cpu_seconds_until_refresh_ = std::numeric_limits<double>::infinity();
   is_outdated_ = false;
   next_refresh_at_ =
       now + static_cast<TimeUs>(kPausePerTaskUs * static_cast<double>(plan.task_order.size()) +
@@ -124,8 +131,6 @@ void JobModel::start_refresh(TimeUs now, double cluster_cpus) {
 
 bool JobModel::continue_refresh(int64_t row_count) {
   constexpr int64_t kRowsPerSample = 8;
-  constexpr int64_t kEdgesPerRow = 16;
-  const JobPlan& plan = *job_.plan;
   for (TaskIndex& task = next_sampled_task_; task < job_.tasks.size(); ++task, --row_count) {
     if (row_count <= 0) return false;
     const TaskRow& row = job_.get_row(task);
@@ -136,7 +141,21 @@ bool JobModel::continue_refresh(int64_t row_count) {
     add_sample(task, row.run_time_ms / 1e3);
     row_count -= kRowsPerSample;
   }
-  if (unrefreshed_task_count_ == 0) return true;
+  if (unrefreshed_task_count_ > 0) {
+    if (!refresh_levels(row_count)) return false;
+    apply_sums();
+    backfill_selector_.emplace(job_, *this, capacity_);
+  }
+  if (!backfill_selector_) return true;
+  if (!backfill_selector_->continue_selection(row_count)) return false;
+  is_backfill_ = backfill_selector_->take_selection();
+  backfill_selector_.reset();
+  return true;
+}
+
+bool JobModel::refresh_levels(int64_t& row_count) {
+  constexpr int64_t kEdgesPerRow = 16;
+  const JobPlan& plan = *job_.plan;
   if (unrefreshed_task_count_ == plan.task_order.size()) {
     for (ClassSamples& samples : classes_) samples.planned_seconds = compute_run_seconds(samples);
     is_outdated_ = false;
@@ -148,21 +167,35 @@ bool JobModel::continue_refresh(int64_t row_count) {
     float level = 0;
     for (const TaskIndex consumer : plan.task_consumers[task]) level = std::max(level, bottom_levels_[consumer]);
     bottom_levels_[task] = level + static_cast<float>(get_run_seconds(task));
-    refreshed_cpu_seconds_ += get_cpu_seconds(task);
+    sums_.cpu_seconds += get_cpu_seconds(task);
+    if (job_.get_row(task).state <= TaskState::kAssigned) sums_.open_cpu_seconds += get_cpu_seconds(task);
+    sums_.max_bottom_level = std::max(sums_.max_bottom_level, get_bottom_level(task));
     row_count -= 1 + std::ssize(plan.task_consumers[task]) / kEdgesPerRow;
   }
-  tasks_per_second_ =
-      cluster_cpus_ * static_cast<double>(plan.task_order.size()) / std::max(refreshed_cpu_seconds_, kMinRunSeconds);
   return true;
 }
 
+void JobModel::apply_sums() {
+  // While paths become overdue, the priorities are refreshed whenever this share of the open work has ended.
+  constexpr double kRefreshShare = 0.15;
+  total_cpu_seconds_ = std::max(sums_.cpu_seconds, kMinRunSeconds);
+  tasks_per_second_ = capacity_.cpu_count * static_cast<double>(job_.tasks.size()) / total_cpu_seconds_;
+  overdue_level_ = sums_.open_cpu_seconds / std::max(capacity_.cpu_count, 1.0) / kPathMargin;
+  // Once there are CPUs for all open tasks, their order no longer matters.
+  if (job_.counts.open_task_count <= capacity_.cpu_count) return;
+  cpu_seconds_until_refresh_ =
+      std::max(kRefreshShare * sums_.open_cpu_seconds,
+               sums_.open_cpu_seconds - kPathMargin * sums_.max_bottom_level * capacity_.cpu_count);
+}
+
 Priority JobModel::get_priority(TaskIndex task, uint32_t rank) const {
-  // A path takes longer than the sum of its mean run times, because it waits and because its longest branch counts.
-  constexpr double kPathMargin = 4;
   constexpr double kMinPosition = -(1 << 28);
-  const double latest_position =
-      static_cast<double>(job_.tasks.size()) - kPathMargin * bottom_levels_[task] * tasks_per_second_;
-  return static_cast<Priority>(std::clamp<double>(latest_position, kMinPosition, rank)) * (Priority{1} << 32) + rank;
+  const auto task_count = static_cast<double>(job_.tasks.size());
+  double position = task_count - kPathMargin * bottom_levels_[task] * tasks_per_second_;
+  // Several groups run at a time, so tasks of far earlier ranks may still be open. An overdue path precedes them all.
+  if (bottom_levels_[task] > overdue_level_) position -= task_count;
+  const double max_position = is_backfill_[task] ? task_count : rank;
+  return static_cast<Priority>(std::clamp(position, kMinPosition, max_position)) * (Priority{1} << 32) + rank;
 }
 
 double JobModel::get_deviation(TaskIndex task) const { return std::sqrt(get_class(task).get_variance()); }

@@ -3,6 +3,7 @@
 
 #include "base/preload.h"
 #include "scheduler/core/view.h"
+#include "scheduler/model/backfill.h"
 #include "scheduler/model/run_time_regression.h"
 
 namespace handoff {
@@ -36,7 +37,7 @@ class JobModel {
   TaskSamples start_regression();
   void set_factors(std::vector<float> factors);
   // Starts to recompute the estimates of all tasks. A refresh that is in progress starts again.
-  void start_refresh(TimeUs now, double cluster_cpus);
+  void start_refresh(TimeUs now, const ClusterCapacity& capacity);
   // Visits about `row_count` tasks and edges, and returns whether the refresh is complete. The first refresh also adds
   // the samples of the tasks that had committed before the model was made.
   bool continue_refresh(int64_t row_count);
@@ -54,10 +55,13 @@ class JobModel {
   // The time for which the task's processes use a core, which is less than its run time if they wait.
   double estimate_cpu_time(TaskIndex task) const;
   bool has_sample(TaskIndex task) const { return get_class(task).sample_count > 0; }
+  // Of all tasks, including the finished ones.
+  double get_total_cpu_seconds() const { return total_cpu_seconds_; }
   bool has_any_sample() const { return overall_.sample_count > 0; }
   // The longest path from the task's start to the job's end, in seconds.
   double get_bottom_level(TaskIndex task) const { return bottom_levels_[task]; }
-  // The serial order, which needs little disk space, except that long paths start early enough to end with the job.
+  // The serial order, which needs little disk space, with two exceptions near the job's end. Paths that would end late
+  // go first, the longest before the others, and backfill tasks go last.
   Priority get_priority(TaskIndex task) const { return get_priority(task, job_.get_rank(task)); }
   // Returns the priority of a task with the bottom level of `task` and with `rank`.
   Priority get_priority(TaskIndex task, uint32_t rank) const;
@@ -85,9 +89,18 @@ class JobModel {
     double get_variance() const;
   };
 
+  struct RefreshSums {
+    double cpu_seconds = 0;
+    double open_cpu_seconds = 0;
+    double max_bottom_level = 0;
+  };
+
   const ClassSamples& get_class(TaskIndex task) const { return classes_[job_.plan->task_classes[task]]; }
   double compute_run_seconds(const ClassSamples& samples) const;
   void check_estimate(const ClassSamples& samples);
+  // Returns whether the run times and bottom levels of all tasks have been recomputed.
+  bool refresh_levels(int64_t& row_count);
+  void apply_sums();
 
   const Job& job_;
   std::vector<ClassSamples> classes_;
@@ -96,12 +109,18 @@ class JobModel {
   std::vector<float> factors_;  // By task, the factor on the mean run time of its class.
   std::vector<float> run_seconds_;
   std::vector<float> bottom_levels_;
+  std::vector<bool> is_backfill_;   // By task.
   uint32_t next_sample_count_ = 0;  // With this many samples, the next regression is due.
   double tasks_per_second_ = 0;
+  double total_cpu_seconds_ = 1;
+  double overdue_level_ = 0;  // A task with a higher bottom level should have started already.
+  // Once tasks with this much further CPU time have ended, further paths may be overdue.
+  double cpu_seconds_until_refresh_ = std::numeric_limits<double>::infinity();
   TaskIndex next_sampled_task_ = 0;    // Earlier commits of the tasks before it have been sampled.
   size_t unrefreshed_task_count_ = 0;  // The first ones of the serial order, which the current refresh visits last.
-  double refreshed_cpu_seconds_ = 0;   // Of the others.
-  double cluster_cpus_ = 0;            // At the start of that refresh.
+  RefreshSums sums_;                   // Of the others.
+  ClusterCapacity capacity_;           // At the start of that refresh.
+  std::optional<BackfillSelector> backfill_selector_;  // Its last step.
   bool is_regression_running_ = false;
   bool is_outdated_ = true;
   TimeUs next_refresh_at_ = 0;

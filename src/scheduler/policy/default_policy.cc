@@ -179,13 +179,18 @@ class DefaultPolicy : public Policy {
 
   static bool has_run(const Job& job) { return job.counts.attempt_count > 0 || job.bytes_stored > 0; }
 
+  ClusterCapacity get_capacity() const {
+    return {state_.usable_worker_count, static_cast<double>(state_.usable_cpus), state_.usable_capacity_bytes,
+            state_.cluster.get_typical_link_rate()};
+  }
+
   void add_job(JobId id) {
     const Job* core_job = state_.core.find_live_job(id);
     if (core_job == nullptr) return;
     JobState& job = *(state_.jobs[id] = std::make_unique<JobState>(*core_job));
     import_pacer_.add_job(*core_job);
     job.started_at = state_.core.get_time();
-    job.model.start_refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
+    job.model.start_refresh(state_.core.get_time(), get_capacity());
     JobStart start = {.recovery = std::make_unique<HomeRecovery>(state_, job)};
     job.accepts_claims = add_tasks(job, start) && !has_run(job.job);
     if (!job.accepts_claims) starting_jobs_[id] = std::move(start);
@@ -320,7 +325,7 @@ class DefaultPolicy : public Policy {
     absl::erase_if(state_.outdated_jobs, [&](JobId id) {
       JobState& job = *state_.find_job(id);
       if (!job.model.is_refresh_due(state_.core.get_time()) || !refreshing_jobs_.insert(id).second) return false;
-      job.model.start_refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
+      job.model.start_refresh(state_.core.get_time(), get_capacity());
       job.next_refreshed_task = job.next_reviewed_group = 0;
       job.has_new_work = true;
       return true;

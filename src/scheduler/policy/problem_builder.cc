@@ -127,6 +127,7 @@ class ProblemBuilder {
     }
     add_other_work();
     add_unclaimed_work();
+    problem_.open_work_share = static_cast<float>(job_.open_cpu_seconds / job_.model.get_total_cpu_seconds());
     problem_.cross_zone_factor = static_cast<float>(state_.zones.get_cross_zone_factor());
     problem_.class_count = std::max<size_t>(class_indexes_.size(), 1);
     problem_.cpu_seconds_per_byte = static_cast<float>(state_.cluster.get_cpu_seconds_per_byte());

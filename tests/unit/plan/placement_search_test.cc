@@ -91,6 +91,21 @@ TEST(PlacementSearchTest, MovesNoBytesOverFastLinksWhileUnclaimedTasksCanFillThe
   }
 }
 
+TEST(PlacementSearchTest, PaysMoreBytesForBalanceNearTheEndOfTheJob) {
+  const auto count_moves = [](float open_work_share) {
+    PlacementProblem problem = make_problem(2);
+    problem.open_work_share = open_work_share;
+    for (uint32_t task = 0; task < 40; ++task) {
+      const uint32_t worker = task < 22 ? 0 : 1;
+      problem.objects.push_back({.bytes = 0.02F * kLinkRate, .source = worker, .copies = {{.worker = worker}}});
+      problem.tasks[add_task(problem, {task})].worker = worker;
+    }
+    return std::ranges::count(improve_placement(problem, 1).workers, 1) - 18;
+  };
+  EXPECT_EQ(count_moves(1), 0);
+  EXPECT_GT(count_moves(0.05), 0);
+}
+
 TEST(PlacementSearchTest, KeepsRetriesOffAvoidedWorkers) {
   PlacementProblem problem = make_problem(3);
   problem.is_avoided[1] = true;
