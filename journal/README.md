@@ -10,6 +10,7 @@ describes the present.
 |---|---|
 | [planner](planner.md) | Predicting each worker's timeline, in place of stealing and balancing |
 | [waves-and-bytes](waves-and-bytes.md) | Fewer open groups, a price for bytes on fast links, and planning large fleets |
+| [backup-attempts](backup-attempts.md) | A second attempt for a straggler, of which only one commits |
 | [cost-model](cost-model.md) | One cost function in place of a rule for each slow case |
 | [scheduler-core](scheduler-core.md) | Testing the core with a hostile policy, and making admission hold |
 | [placement](placement.md) | Placing tasks before their sizes and run times are known |

@@ -1,0 +1,46 @@
+# Backup attempts
+
+## The problem
+
+A task that had started stayed where it was. On the simulated night of `bench/run_fleet.py`, 0.5.0 took 1.34 times the bound if one
+of 30 workers became ten times slower near the end (`slow`), and 1.78 times if one task hung for four hours (`hang`). Nothing in `status` said which task held the job.
+
+## How two attempts end
+
+The core had one attempt per task in a dozen places: its number, its worker, its revocation, its retries. The aim was a rule that leaves them as they are.
+
+| Option | Result |
+|---|---|
+| Kill the straggler and start it again | A prototype of 0.5.0 reached 1.16 on `slow` and 1.13 on `hang`. It kills a task that is rightly long, each time |
+| Two equal attempts, each with its own row | Not built. Every handler would need a case for the other attempt |
+| Hold the winner's report until the loser confirms its end | Not built. A process in an uninterruptible read, or a paused machine, would still hold the job |
+| Commit at once, and keep the loser registered until it reports | Not built. A finished task would have an attempt, whose inputs a rollback may change, and that would have to be journaled |
+| **Drop one of the two before anything else happens** | Chosen. A success drops the other attempt, and any other end drops the attempt itself. The old code then sees one attempt |
+
+The drop needed no new message. `AttemptAck` without a commit already made a worker kill an attempt, forget it and delete its puts, and a `Welcome` that
+omits the attempt does the same if that message is lost. The price is that the scheduler reuses the loser's slot and reservation a moment early, as after
+the end of a job. The worker's own admission covers that.
+
+## What the first end costs
+
+| Option | Hole |
+|---|---|
+| Each failure uses a retry | With `memory = ["1GiB", "3GiB"]` and one retry, both attempts exceed 1 GiB and the task never gets 3. One outage would use two retries without the `retry_delay` between them |
+| The first end is free | A task that always fails after a long time never fails: each survivor gets a backup before it ends |
+| **The first end is free, for at most three backups until the task is pending again** | A task that always fails late may run four times per retry, on slots that were idle |
+
+## When a backup starts
+
+An attempt is a straggler at three standard deviations of its class's logarithmic run times, but at 2 to 5 times its estimate, and 2 s beyond it.
+Only this threshold was tried on the nights.
+
+- The planner's estimate was of no use. A running attempt raises it as a lower bound, so in a class of three samples the attempt never exceeds it
+  fourfold. The threshold uses finished attempts only.
+- A step with one task has no sample, and a hang there would hold the job with `speculate` too. Such a task is compared with the job's slowest step.
+- A dropped attempt reports no run time, so its worker would never be found slow. The ratio of the two attempts' times is now a sample of that worker's speed.
+- Backups that take slots from ready tasks were expected to be necessary, because no slot idles for the half hour after the fault. They were not, and were not built.
+
+## Testing
+
+`faults --speculate` lets attempts hang shortly before the faults. The default policy starts a backup in about one seed of five, and the hostile policy
+about eight per seed. The checker's one wrong verdict came from a turn that resumed an attempt in a `Welcome` and then dropped it: it took the attempt's puts for replicas.
