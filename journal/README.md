@@ -284,6 +284,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
 | [bug-named-result-makes-resume-quadratic](bug-named-result-makes-resume-quadratic.md) | A resume took quadratic time if every task named a result |
 | [bug-never-output-has-one-copy](bug-never-output-has-one-copy.md) | On full disks, the fault of one worker destroys a `never` output |
+| [bug-never-task-overtakes-blocked-task](bug-never-task-overtakes-blocked-task.md) | A job that fits waited for ever after another job had held space |
 | [bug-octal-job-id](bug-octal-job-id.md) | `cancel 010` cancelled job 8 |
 | [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
 | [bug-omitted-worker-is-awaited](bug-omitted-worker-is-awaited.md) | A job waits for a worker that `cluster start` has left out |

@@ -224,8 +224,10 @@ void list_candidates(State& state, const StallRules& rules) {
     // A task that is started ahead of a blocked save could only take more of the space that its copy needs.
     const bool is_forced =
         state.stall.is_forcing && waits_for_space(state, *job) && job->tasks[get_front_task(*job)].is_ready;
-    // A job with hints keeps its order while another job holds space, because that job may fail and release it.
-    const bool keeps_order = !job->booking.has_unhinted_task && job->booking.held_bytes < state.admission.held_bytes;
+    // A job with hints keeps its order while another job holds space, because that job may fail and release it. So does
+    // one with outputs that only the disks can keep: those could block its first task for ever.
+    const bool relies_on_order = !job->booking.has_unhinted_task || (job->booking.has_never_task && !job->has_store());
+    const bool keeps_order = relies_on_order && job->booking.held_bytes < state.admission.held_bytes;
     // In its serial order, the only job that needs further space takes none that another could miss.
     const bool is_alone = rules.may_overcommit && started_count == (is_started(job) ? 1 : 0);
     size_t count = 0;

@@ -71,6 +71,23 @@ TEST_P(StalledJobTest, TaskStartsWithLessThanItsHint) {
   expect_early_end(run_job(text, {kWorker}), "finished");
 }
 
+// `large` fits once the held job has ended, but not beside the output of `download`, which cannot be deleted.
+TEST(StalledOrderTest, JobWithoutHintsStartsNoNeverTaskAheadWhileAnotherJobHoldsSpace) {
+  JobScenario held_job = compile_job(R"({"name":"held","hold_on_failure":60}
+{"name":"write","outputs":["o"],"disk":20000000,"rerun":"never","command":["task","write","o:20000000"]}
+{"name":"fail","inputs":["write/o"],"disk":1,"command":["task","fail","--fail-attempts","90"]})");
+  held_job.submit_time = 0;
+  const JobScenario job = compile_job(
+      R"({"name":"large","outputs":["o"],"disk":95000000,"command":["task","large","o:95000000"]}
+{"name":"reduce","inputs":["large/o"],"outputs":["o"],"disk":1,"command":["task","reduce","o:1"]}
+{"name":"download","outputs":["o"],"disk":10000000,"rerun":"never","command":["task","download","o:10000000"]}
+{"name":"last","inputs":["reduce/o","download/o"],"outputs":["o"],"command":["task","last","o:0"]})");
+  const SimulationResult result =
+      run_simulation({.workers = {kWorker, kWorker}, .jobs = {held_job, job}, .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
+}
+
 TEST_P(StalledJobTest, JobSpillsToItsStore) {
   const SimulationResult result = run_job("{\"store\":\"file:///store\"}\n" + make_wide_job(8), {kWorker, kWorker});
   expect_early_end(result, "finished");
