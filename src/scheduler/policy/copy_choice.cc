@@ -70,11 +70,27 @@ bool needs_second_copy(const PolicyState& state, const Job& job, TaskIndex task,
          (policy != ReplicationPolicy::kNone && (job.plan->is_hot_object[object] || is_final));
 }
 
-// Returns the time until the last read. An object that has waited long is expected to wait as long again, so a wrong
-// guess costs at most as much as the copy.
-double estimate_exposure_seconds(const JobState& job, ObjectIndex object, double age_seconds) {
-  const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
-  return std::max(1e-3, age_seconds + (consumers.empty() ? 0 : job.model.get_run_seconds(consumers.back())));
+// Returns the time until the last of `consumers` ends, for an object that was committed `age_seconds` ago.
+double estimate_exposure_seconds(const PolicyState& state, const JobState& job, std::span<const TaskIndex> consumers,
+                                 double age_seconds) {
+  constexpr size_t kMaxConsumerCount = 16;
+  // The forecast omits some waits, such as those for disk space. An object that has waited long is expected to wait
+  // this share of that time again, which bounds the cost of a wrong forecast.
+  constexpr double kMinAgeShare = 0.25;
+  const Forecast& forecast = job.forecast;
+  const bool has_forecast = !forecast.task_seconds.empty();
+  const double forecast_age_seconds = to_seconds(state.core.get_time() - forecast.made_at);
+  double seconds = consumers.empty() ? age_seconds : 0;
+  for (const TaskIndex consumer : consumers | std::views::reverse | std::views::take(kMaxConsumerCount)) {
+    const double run_seconds = job.model.get_run_seconds(consumer);
+    if (const TaskState consumer_state = job.job.get_row(consumer).state; consumer_state == TaskState::kAssigned) {
+      seconds = std::max(seconds, run_seconds / 2);
+    } else if (consumer_state == TaskState::kPending) {
+      seconds = std::max({seconds, kMinAgeShare * age_seconds + run_seconds,
+                          has_forecast ? forecast.task_seconds[consumer] - forecast_age_seconds : 0});
+    }
+  }
+  return std::max(seconds, 1e-3);
 }
 
 // Returns the time for which a rerun of `task` would leave the other workers idle, because it exceeds the job's slack.
@@ -275,7 +291,8 @@ class CopyChooser {
     const double price_seconds = std::min(level.copy_seconds, get_copy_seconds(state_, job_.job, output.object) *
                                                                   static_cast<double>(level.output_count));
     const double rate = state_.risk.get_loss_rate(output.holders);
-    const double exposure_seconds = estimate_exposure_seconds(job_, output.object, age_seconds_);
+    const double exposure_seconds =
+        estimate_exposure_seconds(state_, job_, job_.job.graph->get_consumers(output.object), age_seconds_);
     double stake = estimate_loss_seconds(output, rate) * exposure_seconds;
     // This makes even a copy in another zone pay.
     constexpr double kRequiredGainFactor = 100;
@@ -333,9 +350,7 @@ std::optional<double> assess_outputs(PolicyState& state, JobState& job, TaskInde
   if (needed_count == 0) return std::nullopt;
   set_value(state, risk, copy_seconds);
   if (is_urgent) return 0;
-  double exposure_seconds = 0;
-  for (const TaskIndex consumer : job.job.plan->task_consumers[task] | std::views::take(64))
-    exposure_seconds = std::max(exposure_seconds, job.model.get_run_seconds(consumer));
+  const double exposure_seconds = estimate_exposure_seconds(state, job, job.job.plan->task_consumers[task], 0);
   return needed_count * min_copy_seconds / std::max<double>(risk.recompute_seconds, 1e-9) -
          exposure_seconds * state.risk.get_max_loss_rate();
 }
