@@ -128,6 +128,10 @@ class Simulation {
     const pb::JobStatus status =
         send_query([&](auto& request) { request.mutable_status()->set_job(job); }).job_status();
     result_.sampled_statuses.push_back(status);
+    const pb::ClientReply reply = send_query([](auto& request) { request.mutable_workers(); });
+    for (const pb::WorkerStatus& worker : reply.workers()) {
+      if (!worker.zone().empty()) result_.sampled_zones.insert(worker.zone());
+    }
     fmt::print("time_s={:.1f} eta_s={:.1f}{} {} rerun_count={} moved_gb={:.1f} stored_gb={:.1f} {}\n",
                world_.get_time() / 1e6, status.eta_seconds(), status.is_eta_lower_bound() ? "+" : "",
                status.task_counts().ShortDebugString(), status.rerun_count(), status.bytes_transferred() / 1e9,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct SimulationResult {
   uint64_t peak_cluster_bytes = 0;  // Sampled.
   std::vector<pb::JobStatus> job_statuses;
   std::vector<pb::JobStatus> sampled_statuses;  // One per Scenario::status_interval_us.
+  std::set<std::string> sampled_zones;          // The zones that `handoff workers` has shown at those times.
   std::vector<WorkerResult> workers;
   TaskTimeline timeline;
   TimeUse time_use;

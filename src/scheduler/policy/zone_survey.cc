@@ -24,6 +24,17 @@ constexpr double kMinHorizonSeconds = 100;  // A shorter job would notice the pr
 constexpr TimeUs kMinIdleUs = 10 * kSecond;
 constexpr TimeUs kLifetimeUs = 600 * kSecond;
 
+// Returns the bytes that the links of the two workers have carried so far, or nothing while either has a transfer.
+std::optional<double> count_idle_link_bytes(const PolicyState& state, WorkerIndex worker, WorkerIndex source) {
+  double bytes = 0;
+  for (const WorkerIndex index : {worker, source}) {
+    const WorkerEntry& entry = state.core.get_worker(index);
+    if (entry.incoming.transfer_count + entry.outgoing.transfer_count > 0) return std::nullopt;
+    bytes += state.workers[index].incoming.carried_bytes + state.workers[index].outgoing.carried_bytes;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void ZoneSurvey::handle_change(const Change& change) {
@@ -31,11 +42,18 @@ void ZoneSurvey::handle_change(const Change& change) {
     if (!state_.workers[change.worker].is_usable || measured_workers_.contains(change.worker)) return;
     has_new_workers_ = true;
     joined_at_ = state_.core.get_time();
-  } else if (change.kind == Change::kProbeFinished && awaited_probes_.erase({change.worker, change.source}) > 0 &&
-             change.bytes > 0 && change.duration_us > 0) {
-    samples_[started_round_count_ > round_sums_.size() ? kConcurrent : kSerial].push_back(
-        {change.worker, change.source, static_cast<double>(change.bytes) / to_seconds(change.duration_us)});
+  } else if (change.kind == Change::kProbeFinished) {
+    record_probe(change);
   }
+}
+
+void ZoneSurvey::record_probe(const Change& change) {
+  const auto probe = awaited_probes_.extract({change.worker, change.source});
+  if (!probe || change.bytes == 0 || change.duration_us <= 0) return;
+  // A probe that has shared a link with a job's transfers has measured those, and would show false zones.
+  if (!probe.mapped() || probe.mapped() != count_idle_link_bytes(state_, change.worker, change.source)) return;
+  samples_[started_round_count_ > round_sums_.size() ? kConcurrent : kSerial].push_back(
+      {change.worker, change.source, static_cast<double>(change.bytes) / to_seconds(change.duration_us)});
 }
 
 void ZoneSurvey::advance_survey() {
@@ -99,7 +117,7 @@ void ZoneSurvey::start_probes(size_t round, Phase phase) {
         (measured_workers_.contains(worker) && measured_workers_.contains(source)))
       continue;
     if (state_.commands.start_probe(worker, source, kProbeSizes[phase].bytes, kProbeSizes[phase].duration_us))
-      awaited_probes_.emplace(worker, source);
+      awaited_probes_[{worker, source}] = count_idle_link_bytes(state_, worker, source);
   }
 }
 

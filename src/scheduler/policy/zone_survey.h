@@ -1,7 +1,7 @@
 // Measures the rates between pairs of workers with probes, from which the ZoneModel learns.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "scheduler/policy/state.h"
 
@@ -24,6 +24,7 @@ class ZoneSurvey {
  private:
   enum Phase : uint8_t { kSerial, kConcurrent };
 
+  void record_probe(const Change& change);
   void start_survey();
   // Starts the probes of the pairs of `round`, in which each worker has at most one peer.
   void start_probes(size_t round, Phase phase);
@@ -45,7 +46,8 @@ class ZoneSurvey {
   std::vector<uint32_t> round_sums_;  // One for each serial round.
   size_t started_round_count_ = 0;
   TimeUs round_deadline_ = 0;
-  absl::flat_hash_set<std::pair<WorkerIndex, WorkerIndex>> awaited_probes_;  // The worker and its source.
+  // By the worker and its source: the result of count_idle_link_bytes at the start of the probe.
+  absl::flat_hash_map<std::pair<WorkerIndex, WorkerIndex>, std::optional<double>> awaited_probes_;
 };
 
 }  // namespace handoff::policy

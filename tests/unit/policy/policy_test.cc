@@ -891,6 +891,23 @@ TEST(ZoneTest, BroadcastCrossesOnce) {
   EXPECT_LT(result.cross_zone_bytes, 110 * kMegabyte);
 }
 
+// The workers that join during the job are probed while some links carry its transfers.
+TEST(ZoneTest, BusyLinksShowNoFalseZones) {
+  for (const bool has_zones : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_zones={}", has_zones));
+    Scenario scenario = make_zone_scenario(12, make_cohorts(24, 40 * kMegabyte, 2000 * kMegabyte, 10'000),
+                                           {.pair_bytes_per_second = has_zones ? 30e6 : 0});
+    for (size_t index = 0; index < scenario.workers.size(); ++index) {
+      scenario.workers[index].disk_limit_bytes = 100'000 * kMegabyte;
+      scenario.workers[index].start_time = index < 8 ? 0 : static_cast<TimeUs>(index - 6) * 15 * kSecond;
+    }
+    scenario.hardware.chunk_bytes = 4 * kMegabyte;
+    scenario.deadline = 2000 * kSecond;
+    scenario.status_interval_us = 15 * kSecond;
+    EXPECT_EQ(run_to_success(scenario).sampled_zones.size(), has_zones ? 2 : 0);
+  }
+}
+
 TEST(ZoneTest, SilentWorkerDelaysTasksOnlyBriefly) {
   Scenario scenario = make_zone_scenario(8, {{"task"}}, {}, 300 * kMillisecond);
   scenario.faults = {{0, FaultKind::kBlockedDataPort, 7, 600 * kSecond}};
