@@ -182,6 +182,31 @@ def test_number_with_leading_zero_fails_call(tmp_path, type_name, valid_text, ex
     assert "'0644' has a leading zero" in run_workflow(tmp_path, text, {"t.text": "0644"}, "--resume", exit_code=1)
 
 
+def test_refusal_keeps_outputs_and_siblings_share_a_directory(tmp_path):
+    for name in ("data", "data.idx"):
+        (tmp_path / name).write_text(name)
+    text = """version 1.0
+        task t {
+          input { File data  File index = "data.idx"  String? absent  Boolean uses_absent = false }
+          String text = if uses_absent then absent else sub("abbc", "b+", "~{round(1.5)}")
+          command <<< cat ~{data}.idx; echo ' ~{text}' >>>
+          output { String out = read_string(stdout()) }
+        }"""
+    assert run_workflow(tmp_path, text, {"t.data": "data"}) == {"t.out": "data.idx a2c"}
+    run_wdl(tmp_path, "run", "main.wdl", "--inputs", "inputs.json", "--results", "results", "--local", "1", exit_code=2)
+    assert "data.idx" in (tmp_path / "results/outputs.json").read_text()
+    error = run_workflow(tmp_path, text, {"t.data": "data", "t.uses_absent": True}, "--resume", exit_code=1)
+    assert "call t: declaration text: None is not of type String" in error
+
+
+def test_validate_without_inputs_lists_images(tmp_path):
+    (tmp_path / "main.wdl").write_text(
+        'version 1.1\ntask t { input { Int n } command <<< >>> runtime { docker: "./image" } }\nworkflow w { call t }'
+    )
+    output = run_wdl(tmp_path, "validate", "main.wdl").stdout
+    assert "w.t: image=./image" in output and "need --inputs with w.t.n" in output
+
+
 def test_local_run_needs_gpu_device(tmp_path):
     text = "version 1.1\ntask t { command <<< >>> runtime { gpu: true } }"
     if any(any(Path("/dev").glob(pattern)) for pattern in ("nvidia[0-9]*", "dri/renderD*", "dxg")):
@@ -204,6 +229,14 @@ def test_missing_required_output_fails_call(tmp_path):
         ("", 'disks: "/scratch 1 GiB"', {}, 'main.wdl:3: disks="/scratch 1 GiB" has a mount point'),
         ('call t as u { input: file = "absent" }', "", {}, "main.wdl:2: input of call main.u: path='absent'"),
         ("call t as u", "", {}, "main.wdl:3: the required input main.u.file has no value"),
+        ('Array[String] s = prefix("-", [[1]])', "", {}, "main.wdl:2: prefix() needs an array of a primitive type"),
+        ("File f = write_json({1: 2})", "", {}, "main.wdl:2: cannot evaluate File f"),
+        (
+            "scatter (i in range(200000)) { scatter (x in read_lines(echo.out)) { Int y = 1 } }",
+            "",
+            {},
+            "count=20000000",
+        ),
         ("Int mode = 0644", "", {}, "main.wdl:2: an Int literal with a leading zero"),
         ("", "", {"main.echo.txet": "a"}, "'main.echo.txet' is not an input of main"),
     ],

@@ -159,7 +159,9 @@ class CallRunner:
         relative_pattern = pattern.value.removeprefix(f"{self._work_directory}/")
         if sandbox.has_container and relative_pattern.startswith("/"):
             raise WorkflowError(f"pattern={pattern.value!r} leads out of the call's directory")
-        text = subprocess.check_output(["bash", "-c", _GLOB_SCRIPT, "glob", relative_pattern], cwd="work")
+        # A container does not get the worker's locale, which would change the order.
+        script = "LC_ALL=C; " * sandbox.has_container + _GLOB_SCRIPT
+        text = subprocess.check_output(["bash", "-c", script, "glob", relative_pattern], cwd="work")
         return Value.Array(Type.File(), [Value.File(os.fsdecode(path)) for path in text.split(b"\0")[:-1]])
 
     def _get_relative_path(self, visible_path: str) -> str:

@@ -117,10 +117,13 @@ def _run_plan(plan: Plan, directory: Path, arguments: argparse.Namespace) -> int
     location = arguments.results.rstrip("/") if has_url else str(Path(arguments.results).absolute())
     outputs_path = f"{location}/{WORKFLOW_OUTPUTS_FILE}"
     job = build_job(plan, directory, results_url=location if has_url else None, resolves_images=True)
-    if not has_url:
-        # The file must never describe results that a later run has replaced in part.
-        Path(outputs_path).unlink(missing_ok=True)
+    # The file must never describe results that a later run has replaced in part. A refusal replaces none.
+    earlier_outputs = None if has_url or not Path(outputs_path).exists() else Path(outputs_path).read_bytes()
+    if earlier_outputs is not None:
+        Path(outputs_path).unlink()
     exit_code = _start_job(job, directory / "job.jsonl", arguments) if has_url or plan.calls or plan.splits else 0
+    if exit_code == _INVALID_EXIT_CODE and earlier_outputs is not None:
+        Path(outputs_path).write_bytes(earlier_outputs)
     if exit_code or arguments.command == "submit":
         return exit_code
     try:

@@ -35,6 +35,8 @@ from handoff.wdl.terms import (
     list_identifiers,
 )
 
+_MAX_TASK_COUNT = 12_000_000
+
 
 @dataclass
 class _Compilation:
@@ -178,9 +180,9 @@ class _Scope:
         prefix = f"{call.name}."
         inputs = {name.removeprefix(prefix): term for name, term in self._inputs.items() if name.startswith(prefix)}
         inputs |= {name: self._folder.fold_expression(expression) for name, expression in call.inputs.items()}
-        qualified_name, shard_suffix, gates, prerequisites = self._context
+        qualified_name, shard_suffix, gates, prerequisites, shard_count = self._context
         prerequisites += tuple(map(self._resolve_completion, call.after))
-        context = Context(f"{qualified_name}.{call.name}", shard_suffix, gates, prerequisites)
+        context = Context(f"{qualified_name}.{call.name}", shard_suffix, gates, prerequisites, shard_count)
         scope = _Scope(self._compilation, context, call.callee, inputs, None)
         if isinstance(call.callee, Tree.Workflow):
             return [scope]
@@ -194,9 +196,11 @@ class _Scope:
         self._compilation.plan.splits.append(split := Split(context, node, term, indexes, max_length, array_output))
         return split
 
-    def _make_child(self, section: Tree.WorkflowSection, shard_suffix: str, gates: tuple[Gate, ...]) -> _Scope:
-        name, own_suffix, own_gates, prerequisites = self._context
-        context = Context(name, own_suffix + shard_suffix, own_gates + gates, prerequisites)
+    def _make_child(
+        self, section: Tree.WorkflowSection, shard_suffix: str, gates: tuple[Gate, ...], width: int = 1
+    ) -> _Scope:
+        name, own_suffix, own_gates, prerequisites, shard_count = self._context
+        context = Context(name, own_suffix + shard_suffix, own_gates + gates, prerequisites, shard_count * width)
         return _Scope(self._compilation, context, section, self._inputs, self)
 
     def _expand_conditional(self, section: Tree.Conditional) -> list[_Scope]:
@@ -213,12 +217,18 @@ class _Scope:
         array = get_possible_items(term) or self._split_scatter(section, term)
         children = []
         for index, (gates, item) in enumerate(array.items):
-            children.append(child := self._make_child(section, f"/shard-{index}", gates))
+            children.append(child := self._make_child(section, f"/shard-{index}", gates, len(array.items)))
             child._terms[section.variable], child._is_prefix = item, array.is_prefix
         return children
 
     def _split_scatter(self, section: Tree.Scatter, term: Term) -> Gathered:
         indexes = range(self._compilation.max_scatter)
+        if (shard_count := self._context.shard_count * len(indexes)) > _MAX_TASK_COUNT:
+            raise make_error(
+                section,
+                f"with --max-scatter={len(indexes)}, this scatter and those around it have shard_count={shard_count}, "
+                f"and a job has at most {_MAX_TASK_COUNT} tasks",
+            )
         split = self._add_split(_name_section(section), section, term, set(indexes), len(indexes))
         items = [_make_item(split, index, section.expr.type) for index in indexes]
         if isinstance(inner_term := strip_coercions(term), Deferred) and is_function_call(

@@ -67,19 +67,23 @@ def _describe_load_error(error: BaseException) -> str:
     return text
 
 
-def _check_integer_literals(node: Any, source_lines: list[str]) -> None:
-    """WDL 1.0 reads 010 as octal, and miniwdl as decimal."""
+def _check_expressions(node: Any, source_lines: list[str]) -> None:
+    """Rejects what miniwdl's type check lets pass. It reads 010 as decimal, and WDL 1.0 as octal."""
+    if isinstance(node, Expr.Apply) and node.function_name in ("prefix", "suffix", "quote", "squote", "sep"):
+        array_type = node.arguments[-1].type
+        if isinstance(array_type, Type.Array) and any(array_type.item_type.parameters):
+            raise make_error(node, f"{node.function_name}() needs an array of a primitive type, and got {array_type}")
     if isinstance(node, Expr.Int) and re.match(r"[-+]?0\d", source_lines[node.pos.line - 1][node.pos.column - 1 :]):
         raise make_error(node, "an Int literal with a leading zero is not supported")
     for child in node.children:
         if not isinstance(child, Tree.Document):
-            _check_integer_literals(child, source_lines)
+            _check_expressions(child, source_lines)
 
 
 def _check_document(document: Tree.Document) -> None:
     if document.effective_wdl_version not in ("1.0", "1.1"):
         raise make_error(document, f"version={document.effective_wdl_version} is not supported; use 1.0 or 1.1")
-    _check_integer_literals(document, document.source_lines)
+    _check_expressions(document, document.source_lines)
     for imported in document.imports:
         assert imported.doc
         _check_document(imported.doc)

@@ -32,7 +32,7 @@ from handoff.wdl.messages import (
     get_record_name,
 )
 from handoff.wdl.plan import Call, Context, Plan, Split
-from handoff.wdl.storage import check_source, make_absolute
+from handoff.wdl.storage import check_source, is_url, make_absolute
 from handoff.wdl.terms import CallOutput, Guarded, Term, WorkflowError, contains_files, list_identifiers
 
 # A longer request is uploaded, because one argument is limited to 131,071 bytes.
@@ -224,9 +224,14 @@ class _JobBuilder:
         task_name, inputs = context.task_name, dependencies.inputs
         source_files = {path: self._add_source(path, node, task_name) for path in sorted(dependencies.source_paths)}
         inputs.update(dict.fromkeys(source_files.values(), True))
+        absolute_paths = {
+            path: make_absolute(path) for path in source_files if not path.startswith("/") and not is_url(path)
+        }
         file_outputs = sorted(dependencies.file_outputs)
         argument = encode_message(
-            Request(task_name, self._plan.wdl_version, action, prerequisites, file_outputs, source_files)
+            Request(
+                task_name, self._plan.wdl_version, action, prerequisites, file_outputs, source_files, absolute_paths
+            )
         )
         if len(argument) > _MAX_ARGUMENT_LENGTH:
             inputs[name := self._add_message(argument)] = True

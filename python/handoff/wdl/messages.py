@@ -78,6 +78,7 @@ class Request(NamedTuple):
     """The work of one task, which fails if one of `prerequisites` cannot be evaluated.
 
     `file_outputs` has the inputs with files of other tasks, and `source_files` maps paths and URLs to input names.
+    `absolute_paths` has those of the relative ones among them.
     """
 
     task_name: str
@@ -86,6 +87,7 @@ class Request(NamedTuple):
     prerequisites: list[Term]
     file_outputs: list[str]
     source_files: dict[str, str]
+    absolute_paths: dict[str, str]
 
 
 class StoredFile(NamedTuple):

@@ -13,12 +13,16 @@ from handoff.wdl.terms import Gate, Term
 
 
 class Context(NamedTuple):
-    """The position of a scope in the unrolled workflow. Its tasks are skipped unless all `gates` are open."""
+    """The position of a scope in the unrolled workflow. Its tasks are skipped unless all `gates` are open.
+
+    `shard_count` is the product of the widths of the scatters around it.
+    """
 
     qualified_name: str
     shard_suffix: str = ""
     gates: tuple[Gate, ...] = ()
     prerequisites: tuple[Term, ...] = ()
+    shard_count: int = 1
 
     @property
     def task_name(self) -> str:

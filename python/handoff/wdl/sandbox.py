@@ -41,7 +41,7 @@ class Sandbox(FileAccess):
         self.has_container = has_container
         self.records = Records("in")
         super().__init__(f"{self.root}/written")
-        self._source_files = request.source_files
+        self._source_files, self._absolute_paths = request.source_files, request.absolute_paths
         self._file_outputs = set(request.file_outputs)
         self._link_directories: dict[str, str] = {}
         self._linked_paths: set[str] = set()
@@ -71,7 +71,8 @@ class Sandbox(FileAccess):
         if self.is_written(value):
             return value
         next_directory = f"inputs/{len(self._link_directories)}"
-        directory = self._link_directories.setdefault(os.path.normpath(os.path.dirname(value)), next_directory)
+        original_directory = os.path.normpath(os.path.dirname(self._absolute_paths.get(value, value)))
+        directory = self._link_directories.setdefault(original_directory, next_directory)
         link = f"{directory}/{os.path.basename(value)}"
         if not os.path.islink(link):
             os.makedirs(directory, exist_ok=True)
