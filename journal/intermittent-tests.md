@@ -169,3 +169,4 @@ late-worker test if an awaited worker is lost after a quarter. They take 12 s lo
 |---|---|---|
 | `test_mass_restart.py`, under TSan | [The product and the emulator](bug-handshake-overload.md) | Both are changed |
 | Any bucket test of `tests/faults`, after one of `tests/integration` in the same process | Each suite entered a new network namespace, and the session's MinIO stayed in the first | A process enters one only once |
+| `test_limit_holds_while_the_event_loop_gets_no_cpu_time`, once under TSan at a load of 60 | The task's process stayed until the event loop continued. The likely cause is that the test stopped the loop while that held a lock | It stops the loop only in `epoll_wait` |
