@@ -205,9 +205,10 @@ TEST_F(BoundedWaitsTest, DrainOfTheOnlyWorkerIsNotReportedAsAFullDisk) {
               "\n"
               R"({"name":"read","command":"true","inputs":["make/o"]})");
   advance_time(kSecond);
-  pb::WorkerMessage message;
-  message.mutable_drain_request();
-  send_message(1, message);
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_drain_worker()->set_name("1");
+  scheduler_->handle_client_request(kClientConnection, request);
   send_attempt_succeeded(1, {1, 0, 1}, {1});
   advance_time(2 * kLeaseUs);
   EXPECT_THAT(get_status().notes(), testing::ElementsAre("no worker is active"));
