@@ -128,3 +128,23 @@ Another model, which wrote none of the changes, read the changed and deleted che
 The model also read the renewal of leases before a Welcome (`aefddba0`, `8c0010e5`, `69c0c983`) and the skips in the core (`58afc742`), for a lost output,
 two concurrent attempts and a hang. It found none. An early acknowledgement extends only a running lease of the journaled epoch, waits for its ticket,
 and postpones every loss by the longest lease granted. A skip waits for all inputs, so a lost input is recomputed even for a task that is then skipped.
+
+## What became of the second review's weaker checks
+
+A third model made these edits. Nobody else has reviewed them.
+
+| Check | Now |
+|---|---|
+| `observe_space_wait` and reruns | **Not restored.** Without the exemption, seed 2966 of `--minimal-disks` waits: a lost output of 52 MB has to be recomputed beside 42 MB of protected outputs of later tasks, on disks of 92 MB. No order avoids that. With the exemption only for unfinished reruns, seeds 1764 and 2052 of `--hold --minimal-disks` wait, in which the job has had reruns |
+| `observe_space_wait` and other jobs | Only a live job excuses a wait. That exposed seed 436 of `--hold --minimal-disks`, in which a `never` task is repeated after a loss. The promise after a loss covers it, so **a saving task with a lost attempt now counts like a rerun**. A takeover's adopted `never` task also excuses a wait, as it did through the second job |
+| Liveness after a crash of a holder | Restored: only the job that takes over gets the absence timeout. Each job's end is compared with its own bound |
+| Liveness with a store | Restored: only a damaged copy of an irreplaceable object adds a timeout |
+| Leases before a Welcome | `--slow-restarts` models the restore and the backlog of `Hello` frames, after crashes and failovers. It is a mode of its own, so the other seeds keep their histories. The model has no tickets: a leader acknowledges until it is deposed |
+| The workload of `cfbf600e` | Both run |
+| Temporary files | `test_temporary_files.py` tests both kinds of working directory |
+| A resume with a results URL | The exemption went with the fix of its bug |
+| `check_store_order`, seed 471160 | A spill is allowed only while a worker has yet to join **and** a disk is over half full |
+| `DiskDemand`, the stored copy of a stale task, the order of flushes | Unchanged: each follows its rule |
+| The six tests with a store, and the deleted `simulated_*` scripts | Unchanged |
+
+The new seeds for these edits found [one hang](bug-never-task-overtakes-blocked-task.md).

@@ -52,6 +52,8 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   }
   for (const auto& [worker_id, worker] : absent_workers_)
     has_replaced_absent_worker_ |= replicas_.get_worker_id(worker) != worker_id;
+  for (const auto& [worker_id, worker] : lost_holders_)
+    has_replaced_lost_holder_ |= replicas_.get_worker_id(worker) != worker_id;
   for (const auto& [worker_id, frame] : turn.sent_frames) {
     for (const pb::SchedulerMessage& message : frame.messages()) {
       if (message.has_store_copy()) check_store_order(message.store_copy());
@@ -71,6 +73,12 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   for (const ReceivedFrame& received : turn.received_frames) replicas_.apply_losses(received.worker_id);
   for (JobHistory& job : jobs_ | std::views::values) record_protected_objects(job);
   record_disconnects();  // A session may have started and ended in this turn.
+}
+
+int64_t PromiseChecker::count_allowed_absence_timeouts(const JobScenario& job) const {
+  const bool awaits_worker = has_replaced_absent_worker_ || (job.predecessor_index && has_replaced_lost_holder_);
+  const auto is_irreplaceable = [&](const std::string& url) { return irreplaceable_urls_.contains(url); };
+  return (awaits_worker ? 1 : 0) + std::ranges::count_if(world_.object_store.damaged_urls, is_irreplaceable);
 }
 
 void PromiseChecker::apply_record(const pb::JournalRecord& record) {
@@ -136,11 +144,9 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   const uint64_t worker_id = record.worker_id();
   session_epochs_[worker_id] = record.session_epoch();
   absent_workers_.erase(worker_id);
-  // Only a takeover waits for a worker that has crashed.
-  const bool has_takeover = std::ranges::any_of(
-      world_.scenario.jobs, [](const JobScenario& job) { return job.predecessor_index.has_value(); });
-  if (record.is_absent() || (has_takeover && record.may_have_replicas()))
-    absent_workers_[worker_id] = world_.get_worker(record.name() + ":1").index;
+  lost_holders_.erase(worker_id);
+  if (record.is_absent()) absent_workers_[worker_id] = world_.get_worker(record.name() + ":1").index;
+  if (record.may_have_replicas()) lost_holders_[worker_id] = world_.get_worker(record.name() + ":1").index;
   if (!std::exchange(is_live_[worker_id], record.is_live()) || record.is_live()) return;
   replicas_.record_loss(worker_id);
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;

@@ -70,8 +70,9 @@ class Observer {
   virtual void observe_refused_submit(uint32_t /*job_index*/, TimeUs /*request_time*/) {}
   // At the deadline, the job still waits for the space to keep two copies, and is about to be cancelled.
   virtual void observe_space_wait(JobId) {}
-  // Whether the scheduler has had to wait for an absent worker whose directory a fault has replaced.
-  virtual bool has_replaced_absent_worker() const { return false; }
+  // Returns for how many absence timeouts the job may have had to wait, because a fault has replaced the directory of
+  // an awaited worker or damaged a stored copy of an irreplaceable object.
+  virtual int64_t count_allowed_absence_timeouts(const JobScenario&) const { return 0; }
   // The collector has synced a result.
   virtual void observe_result(const ObjectId&, const ObjectContent&) {}
 };

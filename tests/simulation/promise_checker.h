@@ -41,7 +41,7 @@ class PromiseChecker : public Observer {
   void observe_job_status(uint32_t job_index, const pb::JobStatus& status) override;
   void observe_refused_submit(uint32_t job_index, TimeUs request_time) override;
   void observe_space_wait(JobId id) override;
-  bool has_replaced_absent_worker() const override { return has_replaced_absent_worker_; }
+  int64_t count_allowed_absence_timeouts(const JobScenario& job) const override;
   void observe_result(const ObjectId& id, const ObjectContent& content) override;
   void observe_store_write(uint32_t worker, const std::string& url, const ObjectContent& content) override;
   void observe_store_delete(uint32_t worker, const std::string& url) override;
@@ -177,7 +177,10 @@ class PromiseChecker : public Observer {
   std::vector<pb::JournalRecord> turn_events_;
   std::map<uint64_t, bool> is_live_;             // By worker id, as journaled.
   std::map<uint64_t, uint32_t> absent_workers_;  // By worker id, as journaled.
+  std::map<uint64_t, uint32_t> lost_holders_;    // Likewise, those that a takeover awaits.
   bool has_replaced_absent_worker_ = false;
+  bool has_replaced_lost_holder_ = false;
+  std::set<std::string> irreplaceable_urls_;  // The journal has at some time listed these for an irreplaceable object.
   std::vector<Action> batch_end_checks_;
   std::vector<Action> turn_end_updates_;  // Run after those checks.
 };

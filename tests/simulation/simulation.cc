@@ -69,11 +69,6 @@ class Simulation {
     return stored_bytes;
   }
 
-  // The scheduler may wait for a worker whose directory has been replaced, and which therefore never returns.
-  TimeUs get_absence_delay() const {
-    return world_.observer->has_replaced_absent_worker() ? get_absence_timeout(scenario_.scheduler_options) : 0;
-  }
-
   // Cancels a job that waits for larger disks to keep its outputs of rerun=never, as its user could. Returns whether
   // there was one.
   bool cancel_waiting_job() {
@@ -98,16 +93,24 @@ class Simulation {
 
   void run_jobs() {
     TimeUs deadline = scenario_.deadline;
-    for (const JobClient& client : clients_) {
+    for (size_t index = 0; index < clients_.size(); ++index) {
+      const JobClient& client = clients_[index];
+      const auto get_job_deadline = [&] {
+        return deadline + get_absence_timeout(scenario_.scheduler_options) *
+                              world_.observer->count_allowed_absence_timeouts(scenario_.jobs[index]);
+      };
       while (!client.get_final_status()) {
-        if (world_.get_time() >= deadline + get_absence_delay() && cancel_waiting_job()) deadline += scenario_.deadline;
-        SIMULATION_EXPECT(world_.get_time() < deadline + get_absence_delay(), "job={} does not end: {}",
-                          client.get_job_id(), describe_state(client.get_job_id()));
+        if (world_.get_time() >= get_job_deadline() && cancel_waiting_job()) deadline += scenario_.deadline;
+        SIMULATION_EXPECT(world_.get_time() < get_job_deadline(), "job={} does not end: {}", client.get_job_id(),
+                          describe_state(client.get_job_id()));
         run_until(world_.get_time() + std::max(kMillisecond, world_.get_time() / 2000));
         result_.peak_cluster_bytes = std::max(result_.peak_cluster_bytes, count_stored_bytes());
         result_.time_use.add_sample(world_);
         print_status_if_due(client.get_job_id());
       }
+      // The job may have ended during the longer wait for an earlier one.
+      SIMULATION_EXPECT(index == 0 || client.get_end_time() < get_job_deadline(), "job={} ends only at time_us={}",
+                        client.get_job_id(), client.get_end_time());
       result_.job_statuses.push_back(*client.get_final_status());
       result_.makespan_us = std::max(result_.makespan_us, client.get_end_time());
     }

@@ -78,6 +78,7 @@ void PromiseChecker::apply_stored_copy_record(const pb::StoredCopyRecord& record
   const bool was_exported = job.journaled.objects[object].is_exported;
   SIMULATION_EXPECT(job.journaled.apply_stored_copy(record), "invalid record: {}", record.ShortDebugString());
   const auto check_addition = [&](const std::string& url) {
+    if (job.is_never_output(object) || job.is_input_file(object)) irreplaceable_urls_.insert(url);
     SIMULATION_EXPECT(written_contents_.contains(url) && written_contents_.at(url) == content,
                       "promise 3: the journal lists {}, which has not got the bytes of job={} object={}", url,
                       record.job(), object);

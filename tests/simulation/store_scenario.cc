@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "scheduler/core/absences.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random.h"
 
@@ -23,9 +22,6 @@ void add_storage_faults(Random& random, Scenario& scenario) {
   const auto add_fault = [&](const Fault& fault) {
     scenario.faults.push_back(fault);
     scenario.deadline += get_fault_end_time(scenario, fault) - fault.time + lease_us;
-    // The scheduler awaits the last copy of an irreplaceable object.
-    if (fault.kind == FaultKind::kLostStoredObject || fault.kind == FaultKind::kCorruptStoredObject)
-      scenario.deadline += get_absence_timeout(scenario.scheduler_options);
   };
   const std::vector<FaultKind> kinds = {FaultKind::kStoreOutage, FaultKind::kStoreRefusal, FaultKind::kStorePartition,
                                         FaultKind::kLostStoredObject, FaultKind::kCorruptStoredObject};
