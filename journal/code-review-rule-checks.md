@@ -135,11 +135,11 @@ A third model made these edits. Nobody else has reviewed them.
 
 | Check | Now |
 |---|---|
-| `observe_space_wait` and reruns | **Not restored.** Without the exemption, seed 2966 of `--minimal-disks` waits: a lost output of 52 MB has to be recomputed beside 42 MB of protected outputs of later tasks, on disks of 92 MB. No order avoids that. With the exemption only for unfinished reruns, seeds 1764 and 2052 of `--hold --minimal-disks` wait, in which the job has had reruns |
+| `observe_space_wait` and reruns | **Not restored.** Without the exemption, seed 2966 of `--minimal-disks` waits: a lost output of 52 MB has to be recomputed beside 42 MB of protected outputs of later tasks, on disks of 92 MB. No order of the remaining tasks avoids that. With the exemption only for unfinished reruns, seeds 1764 and 2052 of `--hold --minimal-disks` wait, in which the job has had reruns |
 | `observe_space_wait` and other jobs | Only a live job excuses a wait. That exposed seed 436 of `--hold --minimal-disks`, in which a `never` task is repeated after a loss. The promise after a loss covers it, so **a saving task with a lost attempt now counts like a rerun**. A takeover's adopted `never` task also excuses a wait, as it did through the second job |
 | Liveness after a crash of a holder | Restored: only the job that takes over gets the absence timeout. Each job's end is compared with its own bound |
 | Liveness with a store | Restored: only a damaged copy of an irreplaceable object adds a timeout |
-| Leases before a Welcome | `--slow-restarts` models the restore and the backlog of `Hello` frames, after crashes and failovers. It is a mode of its own, so the other seeds keep their histories. The model has no tickets: a leader acknowledges until it is deposed |
+| Leases before a Welcome | `--slow-restarts` models the restore and the backlog of `Hello` frames, after crashes and failovers. It is a mode of its own, so the other seeds keep their histories. The model has no tickets: a leader acknowledges until it is deposed. Seed 1 catches the planted `early_ack_revives_lease`, which 600 seeds of the default mode miss. 600 seeds do not notice if either call of `record_renewal` is removed, probably because the missing ticks start a grace period too |
 | The workload of `cfbf600e` | Both run |
 | Temporary files | `test_temporary_files.py` tests both kinds of working directory |
 | A resume with a results URL | The exemption went with the fix of its bug |

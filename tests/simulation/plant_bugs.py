@@ -47,6 +47,7 @@ def find_failure(copy: Path, seed_count: int, process_count: int) -> str | None:
         "--exports",
         "--optional-outputs",
         "--speculate --policy=hostile",
+        "--slow-restarts",
     ):
         command = [f"{copy}/build/handoff_simulator", "faults", *mode.split(), *options]
         output = subprocess.run(command, capture_output=True, text=True).stdout
