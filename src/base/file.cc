@@ -11,7 +11,7 @@
 #include <algorithm>
 
 #include "base/file_close.h"
-#include "base/file_parts.h"
+#include "base/file_writer.h"
 #include "base/random.h"
 #include "base/shortage.h"
 
@@ -42,10 +42,10 @@ absl::Status write_with(size_t size_bytes, Transfer transfer) {
   return written_bytes == size_bytes ? absl::OkStatus() : make_errno_status(EIO, "write");
 }
 
-absl::Status write_and_rename(const fs::path& temporary_path, const fs::path& path,
-                              std::span<const std::string_view> parts, mode_t mode) {
+absl::Status write_and_rename(const fs::path& temporary_path, const fs::path& path, FileWriter write_contents,
+                              mode_t mode) {
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
-  for (const std::string_view part : parts) HANDOFF_RETURN_IF_ERROR(write_all(file.get(), part));
+  HANDOFF_RETURN_IF_ERROR(write_contents(file.get()));
   HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));
   HANDOFF_RETURN_IF_ERROR(close_file(std::move(file)));
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) return make_errno_status(errno, "rename");
@@ -130,13 +130,14 @@ absl::Status write_file(const fs::path& path, std::string_view contents, mode_t 
 }
 
 absl::Status replace_file_durably(const fs::path& path, std::string_view contents, mode_t mode) {
-  return replace_file_with_parts(path, {&contents, 1}, mode);
+  return replace_file_with_writer(
+      path, [&](int descriptor) { return write_all(descriptor, contents); }, mode);
 }
 
-absl::Status replace_file_with_parts(const fs::path& path, std::span<const std::string_view> parts, mode_t mode) {
+absl::Status replace_file_with_writer(const fs::path& path, FileWriter write_contents, mode_t mode) {
   const fs::path temporary_path =
       path.parent_path() / fmt::format("{}{}{}", kTemporaryPrefix, generate_random_hex(8), kTemporarySuffix);
-  const absl::Status status = write_and_rename(temporary_path, path, parts, mode);
+  const absl::Status status = write_and_rename(temporary_path, path, write_contents, mode);
   if (!status.ok()) ::unlink(temporary_path.c_str());
   return add_context(status, "replace " + path.string());
 }

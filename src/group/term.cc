@@ -41,7 +41,7 @@ class Term::Journal final : public JournalBackend {
     update_log([](LeaderLog& log) { log.add_checkpoint_start(); });
     snapshot_thread_ = std::jthread([this, encode = std::move(encode)]() mutable {
       pthread_setname_np(pthread_self(), "snapshot");
-      const auto bytes = std::make_shared<const std::string>(std::exchange(encode, nullptr)());
+      const auto bytes = std::make_shared<const std::string>(std::exchange(encode, {})());
       update_log([bytes, term = term_](LeaderLog& log) {
         log.add_snapshot(bytes, [term](const absl::Status&) { set_checkpoint_running(*term, false); });
       });

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "base/file_parts.h"
+#include "base/file_writer.h"
 #include "base/parallel.h"
 #include "base/populate.h"
 
@@ -54,8 +54,22 @@ absl::Status make_corruption_error(const std::filesystem::path& path, uint64_t o
 
 absl::Status write_checksummed_file(const std::filesystem::path& path, const FileMagic& magic,
                                     std::string_view payload) {
-  const FileHeader header = make_file_header(magic, {payload.size(), compute_payload_crc(payload)});
-  return replace_file_with_parts(path, std::array{view_bytes(header), payload});
+  return write_checksummed_file(path, magic, [&](PartHandler handle_part) { handle_part(payload); });
+}
+
+absl::Status write_checksummed_file(const std::filesystem::path& path, const FileMagic& magic,
+                                    absl::FunctionRef<void(PartHandler)> produce_parts) {
+  return replace_file_with_writer(path, [&](int descriptor) {
+    absl::Status status;
+    uint64_t size_bytes = 0;
+    uint32_t crc = 0;
+    produce_parts([&](std::string_view part) {
+      if (status.ok()) status = write_all_at(descriptor, part, sizeof(FileHeader) + size_bytes);
+      crc = crc32_combine(crc, compute_payload_crc(part), static_cast<z_off_t>(part.size()));
+      size_bytes += part.size();
+    });
+    return status.ok() ? write_all_at(descriptor, view_bytes(make_file_header(magic, {size_bytes, crc})), 0) : status;
+  });
 }
 
 absl::StatusOr<std::string> read_checksummed_file(const std::filesystem::path& path, const FileMagic& magic) {

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "base/part_handler.h"
 #include "base/status.h"
 
 namespace handoff {
@@ -64,6 +65,9 @@ absl::Status make_corruption_error(const std::filesystem::path& path, uint64_t o
 // Replaces `path` atomically and durably with a header and `payload`.
 absl::Status write_checksummed_file(const std::filesystem::path& path, const FileMagic& magic,
                                     std::string_view payload);
+// Likewise, for the concatenation of the parts that `produce_parts` passes to its argument.
+absl::Status write_checksummed_file(const std::filesystem::path& path, const FileMagic& magic,
+                                    absl::FunctionRef<void(PartHandler)> produce_parts);
 
 // Returns the verified payload of a file that write_checksummed_file wrote.
 absl::StatusOr<std::string> read_checksummed_file(const std::filesystem::path& path, const FileMagic& magic);

@@ -75,7 +75,7 @@ absl::Status Journal::run_commit_loop() {
 
 absl::Status Journal::commit_queue(Queue queue) {
   const std::span<const std::string> records = queue.records;
-  if (queue.encode_snapshot) {
+  if (queue.encode_snapshot.encode_parts) {
     HANDOFF_RETURN_IF_ERROR(commit_records(records.first(queue.snapshot_record_count)));
     HANDOFF_RETURN_IF_ERROR(start_snapshot_thread(std::move(queue.encode_snapshot)));
   }
@@ -110,8 +110,7 @@ absl::Status Journal::start_snapshot_thread(SnapshotEncoder encode) {
   }
   snapshot_thread_ = std::jthread([this, directory, position, encode = std::move(encode)]() mutable {
     pthread_setname_np(pthread_self(), "snapshot");
-    const std::string snapshot = std::exchange(encode, nullptr)();
-    const absl::Status status = store_snapshot(directory, position, snapshot);
+    const absl::Status status = store_snapshot(directory, position, std::exchange(encode, {}));
     record_status(status);
     std::lock_guard lock(mutex_);
     metrics_.snapshot_count += status.ok();

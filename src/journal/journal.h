@@ -52,7 +52,7 @@ class Journal {
     SnapshotEncoder encode_snapshot;
     size_t snapshot_record_count = 0;  // The records that precede the snapshot.
 
-    bool is_empty() const { return records.empty() && !encode_snapshot; }
+    bool is_empty() const { return records.empty() && !encode_snapshot.encode_parts; }
   };
 
   absl::Status run_commit_loop();

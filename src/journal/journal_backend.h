@@ -7,11 +7,10 @@
 #include <string_view>
 
 #include "base/clock.h"
+#include "base/snapshot_encoder.h"
 #include "base/status.h"
 
 namespace handoff {
-
-using SnapshotEncoder = std::function<std::string()>;
 
 // Cumulative since construction.
 struct JournalMetrics {

@@ -174,10 +174,14 @@ absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, u
   return Segment::create(directory / format_file_name(kSegmentPrefix, first_position), first_position);
 }
 
-absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, std::string_view snapshot) {
-  HANDOFF_RETURN_IF_ERROR(
-      write_checksummed_file(directory / format_file_name(kSnapshotPrefix, position), kSnapshotMagic, snapshot));
+absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, const SnapshotEncoder& encoder) {
+  HANDOFF_RETURN_IF_ERROR(write_checksummed_file(directory / format_file_name(kSnapshotPrefix, position),
+                                                 kSnapshotMagic, encoder.encode_parts));
   return remove_obsolete_files(directory, position);
+}
+
+absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, std::string_view snapshot) {
+  return store_snapshot(directory, position, SnapshotEncoder{[&](PartHandler handle_part) { handle_part(snapshot); }});
 }
 
 }  // namespace handoff

@@ -5,6 +5,7 @@
 #include <functional>
 #include <string_view>
 
+#include "base/snapshot_encoder.h"
 #include "journal/graph_store.h"
 #include "journal/segment.h"
 
@@ -39,6 +40,7 @@ absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, u
 
 // Stores the state after the record at `position` and removes the files that this makes obsolete. Requires a segment
 // that starts at position + 1.
+absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, const SnapshotEncoder& encoder);
 absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, std::string_view snapshot);
 
 }  // namespace handoff

@@ -66,7 +66,7 @@ Effects Scheduler::take_effects() {
   return effects;
 }
 
-std::function<std::string()> Scheduler::take_snapshot() {
+SnapshotEncoder Scheduler::take_snapshot() {
   // About what a snapshot needs per row, so that snapshots write no more than the journal does.
   constexpr uint64_t kRowBytes = 24;
   const CoreView view = core_->get_view();

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/snapshot_encoder.h"
 #include "plan/job_plan.h"
 #include "protocol/client.pb.h"
 #include "protocol/worker.pb.h"
@@ -25,6 +26,8 @@ class RequestHandler;
 
 // Plans `graph` and allocates the job's tables. Slow for a large graph; callable on any thread.
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
+// `get_plan` returns build_job_plan(*graph). It is called once the tables are allocated, so the two can overlap.
+std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph, absl::FunctionRef<JobPlan()> get_plan);
 
 // Not thread-safe. The host restores it, calls `start`, and then repeats: set_time, any number of handle_* calls,
 // take_effects.
@@ -65,9 +68,8 @@ class Scheduler {
   Effects take_effects();
 
   bool is_snapshot_due() const { return bytes_since_snapshot_ >= snapshot_due_bytes_; }
-  // Call directly after take_effects: the snapshot covers exactly that journal_position. Copies the state and returns
-  // a function that encodes the copy on any thread.
-  std::function<std::string()> take_snapshot();
+  // Call directly after take_effects: the snapshot covers exactly that journal_position. Copies the state.
+  SnapshotEncoder take_snapshot();
 
   // Answers a read-only request at once, for the dashboard.
   pb::ClientReply answer_query(const pb::ClientRequest& request) const;

@@ -1,6 +1,7 @@
 #include "server/connection_table.h"
 
 #include "base/log.h"
+#include "base/populate.h"
 #include "protocol/client.pb.h"
 #include "protocol/ids.h"
 #include "protocol/worker.pb.h"
@@ -167,7 +168,7 @@ absl::Status ConnectionTable::receive_client_request(ConnectionId id, Peer& peer
   }
   HANDOFF_RETURN_IF_ERROR(check_submit(request));
   input.kind = Input::Kind::kSubmit;
-  input.bytes.reserve(request.submit().graph_bytes());
+  reserve_huge_pages(input.bytes, request.submit().graph_bytes());
   peer.submit = std::move(input);
   return receive_graph_bytes(peer, {});
 }

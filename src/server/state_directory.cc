@@ -97,13 +97,11 @@ absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_
 absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,
                                                            std::string graph_bytes) {
   HANDOFF_ASSIGN_OR_RETURN(std::shared_ptr<const JobGraph> graph, JobGraph::parse(graph_bytes));
-  auto store_status = std::async(std::launch::async, [&] {
-    // The bytes are freed before the job's tables have reached their size.
-    return journal.store_graph(token, std::exchange(graph_bytes, {}));
-  });
-  std::shared_ptr<Job> job = prepare_job(std::move(graph));
-  HANDOFF_RETURN_IF_ERROR(add_context(store_status.get(), "the scheduler cannot store the job"));
-  return job;
+  auto plan = std::async(std::launch::async, [graph] { return build_job_plan(*graph); });
+  // The bytes are freed before the job's tables are allocated.
+  const absl::Status status = journal.store_graph(token, std::exchange(graph_bytes, {}));
+  HANDOFF_RETURN_IF_ERROR(add_context(status, "the scheduler cannot store the job"));
+  return prepare_job(std::move(graph), [&] { return plan.get(); });
 }
 
 }  // namespace handoff

@@ -201,7 +201,7 @@ void derive_release_ranks(Job& job) {
         rank = std::max(rank, is_held ? component_ends[job.tasks[consumer].component] : job.get_rank(consumer));
       }
       job.booking.release_ranks[output] = rank;
-      // The pages of released objects stay unwritten.
+      // A write would allocate a page that Job::object_pages has released.
       if (const Booking booking = get_due_booking(job, output); booking != job.objects[output].booking)
         job.objects[output].booking = booking;
     }

@@ -38,7 +38,8 @@ class CopyOnWriteArray {
   Value& get_mutable(size_t index) {
     std::shared_ptr<Chunk>& chunk = chunks_[index / kChunkSize];
     if (!is_owned_[index / kChunkSize]) {
-      chunk = std::make_shared<Chunk>(*chunk);
+      // With its reference counts in the same block, a chunk would need the allocator's next size, a fifth more.
+      chunk = std::make_unique<Chunk>(*chunk);
       is_owned_[index / kChunkSize] = true;
     }
     return (*chunk)[index % kChunkSize];

@@ -171,6 +171,7 @@ void Core::handle_slow_tick() {
   expire_held_jobs(state_);
   schedule_storage_retries(state_);
   check_drains(state_);
+  release_object_pages(state_);
   for (const JobId id : std::vector(state_.uploading_jobs.begin(), state_.uploading_jobs.end())) {
     check_submitter(state_, *state_.find_live_job(id));
   }
@@ -208,7 +209,7 @@ void Core::handle_disconnect(ConnectionId connection) {
   disconnect_worker(state_, worker);
 }
 
-std::function<std::string()> Core::take_snapshot() { return copy_snapshot(state_); }
+SnapshotEncoder Core::take_snapshot() { return copy_snapshot(state_); }
 
 absl::Status Core::check_invariants() const { return handoff::check_invariants(state_); }
 

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/snapshot_encoder.h"
 #include "protocol/client.pb.h"
 #include "scheduler/core/aborted_tasks.h"
 #include "scheduler/core/journaled_sessions.h"
@@ -31,7 +32,7 @@ class Core {
   void handle_tick();
   void handle_worker_frame(ConnectionId connection, const pb::WorkerFrame& frame);
   void handle_disconnect(ConnectionId connection);
-  std::function<std::string()> take_snapshot();
+  SnapshotEncoder take_snapshot();
   absl::Status check_invariants() const;
 
   // What clients may ask. A job id that is not live is ignored.

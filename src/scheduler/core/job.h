@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/zero_pages.h"
 #include "job/job_graph.h"
 #include "plan/job_plan.h"
 #include "scheduler/core/effects.h"
@@ -182,6 +183,7 @@ struct Job {
   std::shared_ptr<const JobPlan> plan;
   std::vector<Task> tasks;
   std::vector<Object> objects;
+  ZeroPageReleaser object_pages;
   std::vector<Component> components;
   std::vector<TaskIndex> next_component_task;
   std::vector<ArrayProgress> arrays;

@@ -1,6 +1,7 @@
 #include "scheduler/core/jobs.h"
 
 #include "base/checksum.h"
+#include "base/populate.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "scheduler/core/absences.h"
@@ -217,12 +218,26 @@ void limit_retention(State& state) {
 }  // namespace
 
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph) {
+  const JobGraph& planned_graph = *graph;
+  return prepare_job(std::move(graph), [&] { return build_job_plan(planned_graph); });
+}
+
+std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph, absl::FunctionRef<JobPlan()> get_plan) {
   auto job = std::make_shared<Job>();
-  job->journaled.tasks.resize(graph->get_task_count());
+  resize_and_populate(job->journaled.tasks, graph->get_task_count());
+  resize_and_populate(job->tasks, graph->get_task_count());
+  resize_and_populate(job->objects, graph->get_object_count());
+  resize_and_populate(job->booking.release_ranks, graph->get_object_count());
   job->journaled.objects = ObjectRows(graph->get_object_count());
   job->graph = std::move(graph);
+  job->plan = std::make_shared<const JobPlan>(get_plan());
   derive_job(*job);
   return job;
+}
+
+void release_object_pages(State& state) {
+  for (const auto& [id, job] : state.live_jobs)
+    job->object_pages.release_next_blocks(std::as_writable_bytes(std::span(job->objects)));
 }
 
 absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job) {

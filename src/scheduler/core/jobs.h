@@ -11,6 +11,10 @@ using GraphLoader = std::function<absl::StatusOr<PlannedGraph>(const std::string
 
 // Plans `graph` and allocates the job's tables. Slow for a large graph; callable on any thread.
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
+std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph, absl::FunctionRef<JobPlan()> get_plan);
+
+// Lets the tables of objects shrink while the journaled rows of the same objects grow.
+void release_object_pages(State& state);
 // Returns the id of the job with `token`, which is new unless the submit is a repeat. That job may be removed.
 absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job);
 // After the replay: derives the tables of the journaled jobs.

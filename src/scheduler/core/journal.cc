@@ -181,7 +181,13 @@ bool apply_worker_record(State& state, const pb::WorkerRecord& record) {
   return true;
 }
 
-void encode_removed_jobs(const RemovedJobs::Chunks& chunks, std::string* snapshot) {
+void encode_batch(const pb::JournalBatch& batch, PartHandler handle_part) {
+  std::string bytes;
+  append_batch(batch, &bytes);
+  handle_part(bytes);
+}
+
+void encode_removed_jobs(const RemovedJobs::Chunks& chunks, PartHandler handle_part) {
   pb::JournalBatch batch;
   pb::RemovedJobsRecord& record = *batch.add_records()->mutable_removed_jobs();
   for (const auto& chunk : chunks) {
@@ -190,7 +196,7 @@ void encode_removed_jobs(const RemovedJobs::Chunks& chunks, std::string* snapsho
       record.add_jobs(entry.id);
     }
   }
-  append_batch(batch, snapshot);
+  encode_batch(batch, handle_part);
 }
 
 bool apply_removed_jobs(State& state, const pb::RemovedJobsRecord& record) {
@@ -242,27 +248,20 @@ bool apply_record(State& state, const pb::JournalRecord& record, std::shared_ptr
   }
 }
 
-// Concatenated batches parse as one, so a snapshot is encoded a few records at a time.
-// A string that grows by doubling holds its bytes twice for a moment, which would set the scheduler's peak memory.
-void reserve_rows(const Job& job, std::string* snapshot) {
+size_t estimate_row_bytes(const JournaledJob& job) {
   constexpr size_t kTaskRowBytes = 64;
   constexpr size_t kObjectRowBytes = 40;
-  size_t size_bytes = snapshot->size();
-  for (TaskIndex task = 0; !job.journaled.objects.empty() && task < job.journaled.tasks.size(); ++task) {
-    if (job.get_row(task).attempt_count > 0)
-      size_bytes += kTaskRowBytes + kObjectRowBytes * job.get_outputs(task).size();
-  }
-  snapshot->reserve(size_bytes);
+  return kTaskRowBytes * job.tasks.size() + kObjectRowBytes * job.objects.size();
 }
 
-void encode_job(const Job& job, std::string* snapshot) {
+// Concatenated batches parse as one, so a snapshot is encoded a few records at a time.
+void encode_job(const Job& job, PartHandler handle_part) {
   constexpr int kRecordsPerChunk = 1024;
-  reserve_rows(job, snapshot);
   const JournaledJob& journaled = job.journaled;
   pb::JournalBatch batch;
   const auto append_full_chunk = [&] {
     if (batch.records_size() < kRecordsPerChunk) return;
-    append_batch(batch, snapshot);
+    encode_batch(batch, handle_part);
     batch.Clear();
   };
   journaled.encode_job(batch.add_records()->mutable_job());
@@ -313,7 +312,7 @@ void encode_job(const Job& job, std::string* snapshot) {
   }
   if (journaled.final_status) *batch.add_records()->mutable_job_ended() = *journaled.final_status;
   if (journaled.usage.job() != 0) *batch.add_records()->mutable_usage() = journaled.usage;
-  append_batch(batch, snapshot);
+  encode_batch(batch, handle_part);
 }
 
 }  // namespace
@@ -410,7 +409,7 @@ absl::Status replay_records(State& state, std::string_view bytes) {
   return bytes.empty() ? absl::OkStatus() : make_parse_error();
 }
 
-std::function<std::string()> copy_snapshot(State& state) {
+SnapshotEncoder copy_snapshot(State& state) {
   auto header = std::make_shared<pb::JournalBatch>();
   *header->add_records()->mutable_cluster() = state.cluster;
   for (const auto& worker : state.workers) *header->add_records()->mutable_worker() = worker->record;
@@ -425,18 +424,20 @@ std::function<std::string()> copy_snapshot(State& state) {
   for (const Job* job : state.list_live_jobs()) {
     jobs->push_back(std::make_shared<Job>(Job{.journaled = job->journaled, .graph = job->graph}));
   }
-  return [header, jobs, removed_jobs = state.removed_jobs.share_entries(), logs = state.logs.get_records()] {
-    std::string snapshot;
-    append_batch(*header, &snapshot);
-    encode_removed_jobs(removed_jobs, &snapshot);
-    for (const auto& job : *jobs) encode_job(*job, &snapshot);
+  SnapshotEncoder encoder;
+  for (const auto& job : *jobs) encoder.expected_bytes += estimate_row_bytes(job->journaled);
+  encoder.encode_parts = [header, jobs, removed_jobs = state.removed_jobs.share_entries(),
+                          logs = state.logs.get_records()](PartHandler handle_part) {
+    encode_batch(*header, handle_part);
+    encode_removed_jobs(removed_jobs, handle_part);
+    for (const auto& job : *jobs) encode_job(*job, handle_part);
     for (const auto& log : logs) {
       pb::JournalBatch batch;
       *batch.add_records()->mutable_log() = *log;
-      append_batch(batch, &snapshot);
+      encode_batch(batch, handle_part);
     }
-    return snapshot;
   };
+  return encoder;
 }
 
 }  // namespace handoff

@@ -5,6 +5,7 @@
 
 #include <string_view>
 
+#include "base/snapshot_encoder.h"
 #include "scheduler/core/state.h"
 
 namespace handoff {
@@ -27,6 +28,6 @@ void add_attempt_report(State& state, const Job& job, TaskIndex task, const Work
                         const pb::AttemptFinished& finished);
 
 // See Scheduler::take_snapshot.
-std::function<std::string()> copy_snapshot(State& state);
+SnapshotEncoder copy_snapshot(State& state);
 
 }  // namespace handoff

@@ -88,7 +88,7 @@ TEST_F(JournalTest, ReplacesEarlierFilesWithSnapshot) {
   for (uint64_t round = 0; round < 3; ++round) {
     open_journal();
     journal_->append_record("before");
-    journal_->start_snapshot([round] { return std::to_string(round); });
+    journal_->start_snapshot({[round](PartHandler handle_part) { handle_part(std::to_string(round)); }});
     journal_->append_record("after");
     ASSERT_TRUE(journal_->close().ok());
     EXPECT_EQ(list_files().size(), 3);
@@ -101,15 +101,18 @@ TEST_F(JournalTest, ReplacesEarlierFilesWithSnapshot) {
 TEST_F(JournalTest, CommitsWhileSnapshotIsEncoded) {
   open_journal();
   std::binary_semaphore may_finish(0);
-  journal_->start_snapshot([&] {
+  journal_->start_snapshot({[&](PartHandler handle_part) {
+    handle_part("st");
     may_finish.acquire();
-    return "state";
-  });
+    handle_part("");
+    handle_part("ate");
+  }});
   EXPECT_TRUE(commit_record("a"));
   EXPECT_TRUE(journal_->is_snapshot_running());
   may_finish.release();
   ASSERT_TRUE(journal_->close().ok());
   EXPECT_THAT(recover_records(), ElementsAre("a"));
+  EXPECT_EQ(snapshot_, "state");
 }
 
 TEST_F(JournalTest, AcknowledgesNothingAfterFailedSync) {
@@ -144,10 +147,10 @@ TEST_F(JournalTest, KeepsAcknowledgedRecordsWhenDiskIsFull) {
 TEST_F(JournalTest, KeepsSegmentsAfterFailedSnapshot) {
   open_journal();
   ASSERT_TRUE(commit_record("a"));
-  journal_->start_snapshot([] {
+  journal_->start_snapshot({[](PartHandler handle_part) {
     sync_error_number = ENOSPC;
-    return "state";
-  });
+    handle_part("state");
+  }});
   EXPECT_THAT(close_with_error(), HasSubstr("No space left on device"));
   sync_error_number = 0;
   EXPECT_THAT(recover_records(), ElementsAre("a"));
