@@ -79,15 +79,20 @@ CommandResult print_remaining_tasks(const CommonArguments& common, const JobArgu
   const absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
   if (!job.ok()) return report_invalid_job(job.status());
   HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, plan_dry_run(common, arguments, *job));
+  constexpr size_t kOutputBlockBytes = 1 << 20;
   pb::DryRun dry_run;
   dry_run.set_current_result_count(resumed.current_result_count);
   dry_run.set_kept_task_count(resumed.kept_task_count);
   std::string text;
   for (const auto& [task, reason] : resumed.explanations) {
-    pb::DryRun::Task& entry = *dry_run.add_tasks();
-    entry.set_name(job->graph->get_task_name(task));
-    entry.set_reason(reason);
-    text += fmt::format("{}: {}\n", entry.name(), reason);
+    if (common.print_json) {
+      pb::DryRun::Task& entry = *dry_run.add_tasks();
+      entry.set_name(job->graph->get_task_name(task));
+      entry.set_reason(reason);
+    } else {
+      text += fmt::format("{}: {}\n", job->graph->get_task_name(task), reason);
+      if (text.size() >= kOutputBlockBytes) print_output(std::exchange(text, {}));
+    }
   }
   print_output(common.print_json ? format_json(dry_run) : text);
   return kExitSuccess;

@@ -93,15 +93,27 @@ absl::Status SchedulerClient::connect(TimeUs retry_duration_us) {
   return absl::OkStatus();
 }
 
-absl::Status SchedulerClient::exchange_frames(const pb::ClientRequest& request, std::string_view payload,
+absl::Status SchedulerClient::exchange_frames(const pb::ClientRequest& request, const Payload& payload,
                                               TimeUs timeout_us, pb::ClientReply* reply) {
   const TimeUs send_timeout_us = access_.is_group() ? kSingleCallTimeoutUs : timeout_us;
   HANDOFF_RETURN_IF_ERROR(connection_->send_message(request, send_timeout_us));
-  for (size_t offset = 0; offset < payload.size(); offset += kPayloadFrameBytes) {
-    HANDOFF_RETURN_IF_ERROR(connection_->send_frame(payload.substr(offset, kPayloadFrameBytes), send_timeout_us));
-  }
+  absl::Status status;
+  std::string frame;
+  uint64_t remaining_bytes = payload.size_bytes;
+  payload.produce_parts([&](std::string_view part) {
+    while (!part.empty() && status.ok()) {
+      const std::string_view bytes = part.substr(0, kPayloadFrameBytes - frame.size());
+      part.remove_prefix(bytes.size());
+      remaining_bytes -= bytes.size();
+      if (frame.append(bytes).size() < kPayloadFrameBytes && remaining_bytes > 0) continue;
+      status = connection_->send_frame(frame, send_timeout_us);
+      frame.clear();
+    }
+  });
+  HANDOFF_RETURN_IF_ERROR(status);
   if (!access_.is_group()) return connection_->receive_message(reply, timeout_us);
-  return receive_leader_reply(timeout_us + std::ssize(payload) / kMinReplicationBytesPerSecond * kSecond, reply);
+  return receive_leader_reply(
+      timeout_us + static_cast<int64_t>(payload.size_bytes) / kMinReplicationBytesPerSecond * kSecond, reply);
 }
 
 absl::Status SchedulerClient::receive_leader_reply(TimeUs timeout_us, pb::ClientReply* reply) {
@@ -114,7 +126,7 @@ absl::Status SchedulerClient::receive_leader_reply(TimeUs timeout_us, pb::Client
   return absl::DeadlineExceededError(fmt::format("no response within {}", format_duration(timeout_us)));
 }
 
-absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& request, std::string_view payload,
+absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& request, const Payload& payload,
                                                            TimeUs timeout_us) {
   HANDOFF_RETURN_IF_ERROR(connect());
   request.set_protocol_version(kProtocolVersion);
@@ -153,10 +165,10 @@ absl::StatusOr<pb::ClientReply> SchedulerClient::call(pb::ClientRequest request)
 
 absl::StatusOr<pb::ClientReply> SchedulerClient::call_until_answered(pb::ClientRequest request,
                                                                      const std::stop_token& stop,
-                                                                     std::string_view payload) {
+                                                                     const Payload& payload) {
   TimeUs outage_start_us = 0;
   while (true) {
-    auto reply = call_once(request, payload, payload.empty() ? kSingleCallTimeoutUs : kSubmitTimeoutUs);
+    auto reply = call_once(request, payload, payload.size_bytes == 0 ? kSingleCallTimeoutUs : kSubmitTimeoutUs);
     if (reply.ok() && outage_start_us != 0) observer_.on_notice("the scheduler answers again");
     if (!absl::IsUnavailable(reply.status()) || stop.stop_requested()) return reply;
     if (outage_start_us == 0) {

@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string_view>
 
+#include "base/part_handler.h"
 #include "discovery/member_watcher.h"
 #include "net/access_file.h"
 #include "net/blocking_connection.h"
@@ -27,6 +28,12 @@ inline constexpr TimeUs kFirstConnectDurationUs = 10 * kSecond;
 bool is_job_held(const pb::JobStatus& status);
 // Also true for a held job, which has failed as far as a client is concerned.
 bool has_job_ended(const pb::JobStatus& status);
+
+// The bytes that follow a request. They are produced again for each repetition.
+struct Payload {
+  uint64_t size_bytes = 0;
+  std::function<void(PartHandler)> produce_parts = [](PartHandler) {};
+};
 
 // Connects on first use. Once a reply has named the cluster id, a reply with another one is kFailedPrecondition,
 // because job ids mean something else there. An error that the scheduler reports is kInvalidArgument.
@@ -51,7 +58,7 @@ class SchedulerClient {
 
   // Repeats `request`, followed by `payload`, until the scheduler answers or `stop` is requested.
   absl::StatusOr<pb::ClientReply> call_until_answered(pb::ClientRequest request, const std::stop_token& stop = {},
-                                                      std::string_view payload = {});
+                                                      const Payload& payload = {});
 
   // Returns the job's status after it has ended or `wait_ms` has passed, and passes it to the observer.
   absl::StatusOr<pb::JobStatus> poll_status(uint32_t job, uint32_t wait_ms);
@@ -59,8 +66,8 @@ class SchedulerClient {
   absl::StatusOr<pb::JobStatus> cancel_job(uint32_t job);
 
  private:
-  absl::StatusOr<pb::ClientReply> call_once(pb::ClientRequest& request, std::string_view payload, TimeUs timeout_us);
-  absl::Status exchange_frames(const pb::ClientRequest& request, std::string_view payload, TimeUs timeout_us,
+  absl::StatusOr<pb::ClientReply> call_once(pb::ClientRequest& request, const Payload& payload, TimeUs timeout_us);
+  absl::Status exchange_frames(const pb::ClientRequest& request, const Payload& payload, TimeUs timeout_us,
                                pb::ClientReply* reply);
   absl::Status connect_once();
   absl::Status receive_leader_reply(TimeUs timeout_us, pb::ClientReply* reply);

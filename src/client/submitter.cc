@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "base/utf8.h"
 #include "client/work_queue.h"
+#include "job/graph_encoding.h"
 #include "transfer/data_client.h"
 
 namespace handoff {
@@ -185,15 +186,16 @@ class Uploader {
 std::string generate_submit_token() { return generate_random_hex(16); }
 
 absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph, const std::string& token) {
-  const std::string graph_bytes = graph.serialize();
+  const Payload payload{count_encoded_bytes(graph.get_data()),
+                        [&](PartHandler handle_part) { encode_graph_parts(graph.get_data(), handle_part); }};
   pb::ClientRequest request;
   request.mutable_submit()->set_token(token);
-  request.mutable_submit()->set_graph_bytes(graph_bytes.size());
-  HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call_until_answered(request, {}, graph_bytes));
+  request.mutable_submit()->set_graph_bytes(payload.size_bytes);
+  HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call_until_answered(request, {}, payload));
   if (!reply.submit_wait().empty()) fmt::print(stderr, "{}\n", reply.submit_wait());
   while (!reply.submit_wait().empty()) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
-    HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request, {}, graph_bytes));
+    HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request, {}, payload));
   }
   if (reply.removed_job() == 0) return reply.job_status();
   return absl::FailedPreconditionError(

@@ -6,10 +6,13 @@
 #include <bit>
 #include <charconv>
 #include <cstddef>
+#include <functional>
 #include <type_traits>
 
 #include "base/checksum.h"
+#include "base/parallel.h"
 #include "base/populate.h"
+#include "job/graph_encoding.h"
 #include "job/job_error.h"
 #include "job/job_graph.h"
 #include "job/job_limits.h"
@@ -78,21 +81,66 @@ size_t get_stored_bytes(uint32_t version) {
   return sizeof(Element);
 }
 
-template <typename Element>
-void append_elements(const Element* elements, size_t count, std::string* bytes) {
-  static_assert(std::has_unique_object_representations_v<Element>, "a stored record must have no padding");
-  bytes->append(reinterpret_cast<const char*>(elements), count * sizeof(Element));
-}
+// Passes the parts of an encoding to a handler, and ends them with their checksum.
+class GraphEncoder {
+ public:
+  GraphEncoder(const GraphData& data, uint32_t version, PartHandler handle_part)
+      : version_(version), handle_part_(handle_part) {
+    add_value(Header{.version = version, .job = data.job});
+  }
 
-template <typename Array>
-void append_array(const Array& array, uint32_t version, std::string* bytes) {
-  using Element = Array::value_type;
-  const size_t element_bytes = get_stored_bytes<Element>(version);
-  const uint64_t count = array.size();
-  append_elements(&count, 1, bytes);
-  if (element_bytes == sizeof(Element)) return append_elements(array.data(), count, bytes);
-  for (const Element& element : array) append_elements(reinterpret_cast<const char*>(&element), element_bytes, bytes);
-}
+  void add_bytes(std::string_view bytes) {
+    hasher_.add_bytes(bytes);
+    handle_part_(bytes);
+  }
+
+  template <typename Value>
+  void add_value(const Value& value) {
+    add_bytes(view_elements(&value, 1));
+  }
+
+  template <typename Array>
+  void add_array(const Array& array) {
+    using Element = Array::value_type;
+    if (get_stored_bytes<Element>(version_) != sizeof(Element)) return add_edited_array(array, [](Element&, size_t) {});
+    add_value(uint64_t{array.size()});
+    if (!array.empty()) add_bytes(view_elements(array.data(), array.size()));
+  }
+
+  // Calls edit_element(copy, index) for each element, and encodes the copy.
+  template <typename Array, typename Function>
+  void add_edited_array(const Array& array, const Function& edit_element) {
+    constexpr size_t kPartBytes = 64 << 10;
+    using Element = Array::value_type;
+    add_value(uint64_t{array.size()});
+    std::string part;
+    for (size_t index = 0; index < array.size(); ++index) {
+      Element element = array[index];
+      edit_element(element, index);
+      part.append(view_elements(&element, 1).substr(0, get_stored_bytes<Element>(version_)));
+      if (part.size() < kPartBytes && index + 1 < array.size()) continue;
+      add_bytes(part);
+      part.clear();
+    }
+  }
+
+  // Returns the checksum of the whole encoding.
+  Checksum finish_encoding() {
+    add_value(hasher_.get_checksum());
+    return hasher_.get_checksum();
+  }
+
+ private:
+  template <typename Element>
+  static std::string_view view_elements(const Element* elements, size_t count) {
+    static_assert(std::has_unique_object_representations_v<Element>, "a stored record must have no padding");
+    return {reinterpret_cast<const char*>(elements), count * sizeof(Element)};
+  }
+
+  const uint32_t version_;
+  const PartHandler handle_part_;
+  Hasher hasher_;
+};
 
 void require_valid(bool condition, const char* description) {
   if (!condition) [[unlikely]]
@@ -105,16 +153,19 @@ void take_elements(std::string_view* bytes, Element* elements, size_t count) {
   bytes->remove_prefix(bytes->copy(reinterpret_cast<char*>(elements), count * sizeof(Element)));
 }
 
+// Removes an array from `bytes`, and returns the function that fills `array` with its elements.
 template <typename Array>
-void take_array(std::string_view* bytes, uint32_t version, Array* array) {
+std::function<void()> take_array(std::string_view* bytes, uint32_t version, Array* array) {
   using Element = Array::value_type;
   const size_t element_bytes = get_stored_bytes<Element>(version);
   uint64_t count = 0;
   take_elements(bytes, &count, 1);
   require_valid(count <= bytes->size() / element_bytes, "length");
-  resize_and_populate(*array, count);
-  if (element_bytes == sizeof(Element)) return take_elements(bytes, array->data(), count);
-  for (Element& element : *array) take_elements(bytes, reinterpret_cast<char*>(&element), element_bytes);
+  return [=, elements = std::exchange(*bytes, bytes->substr(count * element_bytes))]() mutable {
+    resize_and_populate(*array, count);
+    if (element_bytes == sizeof(Element)) return take_elements(&elements, array->data(), count);
+    for (Element& element : *array) take_elements(&elements, reinterpret_cast<char*>(&element), element_bytes);
+  };
 }
 
 template <typename Number>
@@ -306,18 +357,56 @@ std::vector<ResourceCount> decode_resources(std::string_view list) {
   return resources;
 }
 
+uint64_t count_encoded_bytes(const GraphData& data, uint32_t version) {
+  uint64_t size_bytes = sizeof(Header) + sizeof(Checksum);
+  for_each_array(data, version, [&]<typename Array>(const Array& array) {
+    size_bytes += sizeof(uint64_t) + array.size() * get_stored_bytes<typename Array::value_type>(version);
+  });
+  return size_bytes;
+}
+
+void encode_graph_parts(const GraphData& data, PartHandler handle_part, uint32_t version) {
+  GraphEncoder encoder(data, version, handle_part);
+  for_each_array(data, version, [&](const auto& array) { encoder.add_array(array); });
+  encoder.finish_encoding();
+}
+
 std::string encode_graph(const GraphData& data, uint32_t version) {
-  const Header header{.version = version, .job = data.job};
-  size_t size_bytes = sizeof(Header) + sizeof(Checksum);
-  for_each_array(data, header.version,
-                 [&](const auto& array) { size_bytes += sizeof(uint64_t) + array.size() * sizeof(array[0]); });
   std::string bytes;
-  bytes.reserve(size_bytes);
-  append_elements(&header, 1, &bytes);
-  for_each_array(data, header.version, [&](const auto& array) { append_array(array, header.version, &bytes); });
-  const Checksum checksum = hash_bytes(bytes);
-  append_elements(&checksum, 1, &bytes);
+  bytes.reserve(count_encoded_bytes(data, version));
+  encode_graph_parts(
+      data, [&](std::string_view part) { bytes.append(part); }, version);
   return bytes;
+}
+
+uint64_t hash_definition_encoding(const GraphData& data, size_t string_count) {
+  constexpr uint32_t kVersion = 3;
+  const auto ignore_part = [](std::string_view) {};
+  GraphEncoder encoder(data, kVersion, ignore_part);
+  const uint64_t name_bytes = data.get_string(data.job.name).size();
+  for_each_array(data, kVersion, [&](const auto& array) {
+    const void* const address = &array;
+    if (address == &data.string_offsets) {
+      encoder.add_edited_array(std::span(data.string_offsets).first(string_count + 1),
+                               [&](uint64_t& offset, size_t id) { offset -= id > data.job.name ? name_bytes : 0; });
+    } else if (address == &data.string_bytes) {
+      const std::string_view bytes(data.string_bytes.data(), data.string_offsets[string_count]);
+      encoder.add_value(uint64_t{bytes.size() - name_bytes});
+      encoder.add_bytes(bytes.substr(0, data.string_offsets[data.job.name]));
+      encoder.add_bytes(bytes.substr(data.string_offsets[data.job.name + 1]));
+    } else if (address == &data.templates) {
+      encoder.add_edited_array(data.templates, [](TaskTemplate& source, size_t) { source.wrapper_length = 0; });
+    } else if (address == &data.tasks && !data.external_records.empty()) {
+      encoder.add_edited_array(data.tasks, [](TaskRecord& task, size_t) { task.fingerprint = 0; });
+    } else if (address == &data.uploads) {
+      encoder.add_edited_array(data.uploads, [](UploadRecord& upload, size_t) { upload.modified_at_ns = 0; });
+    } else if (address == &data.spellings) {
+      encoder.add_value(uint64_t{0});
+    } else {
+      encoder.add_array(array);
+    }
+  });
+  return encoder.finish_encoding().low;
 }
 
 absl::StatusOr<GraphData> decode_graph(std::string_view bytes) {
@@ -331,11 +420,18 @@ absl::StatusOr<GraphData> decode_graph(std::string_view bytes) {
                  Header().version);
     }
     GraphData data{.stored_version = header.version, .job = header.job};
-    for_each_array(data, header.version, [&](auto& array) { take_array(&remaining, header.version, &array); });
     Checksum checksum;
-    take_elements(&remaining, &checksum, 1);
-    require_valid(remaining.empty() && checksum == hash_bytes(bytes.substr(0, bytes.size() - sizeof(Checksum))),
-                  "checksum");
+    std::vector<std::function<void()>> steps = {
+        [&] { checksum = hash_bytes(bytes.substr(0, bytes.size() - sizeof(Checksum))); }};
+    for_each_array(data, header.version,
+                   [&](auto& array) { steps.push_back(take_array(&remaining, header.version, &array)); });
+    Checksum stored_checksum;
+    take_elements(&remaining, &stored_checksum, 1);
+    // Most of the time goes to the allocation of pages.
+    constexpr size_t kBytesPerThread = 32 << 20;
+    run_in_parallel(steps.size(), std::min<size_t>(bytes.size() / kBytesPerThread + 1, 4),
+                    [&](size_t index) { steps[index](); });
+    require_valid(remaining.empty() && checksum == stored_checksum, "checksum");
     GraphValidator(data).validate_graph();
     return data;
   });

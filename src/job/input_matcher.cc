@@ -16,6 +16,9 @@
 namespace handoff {
 namespace {
 
+// A thread matches the tasks for about this many inputs at a time.
+constexpr uint64_t kRangeInputCount = 1 << 16;
+
 struct MatchContext {
   const ExpandedArray& consumer;
   const ExpandedArrays& arrays;
@@ -516,10 +519,12 @@ void check_conditions_used(const ExpandedArray& array, const std::vector<InputMa
 // Has GraphBuilder's methods for inputs, so that another thread can record their calls.
 class InputRecorder {
  public:
+  InputRecorder() { calls_.reserve(3 * kRangeInputCount); }
+
   void add_input(ObjectIndex object, AxisMask mask, bool is_optional, bool is_distinct_path) {
-    calls_.push_back({object, Method::kAddInput, mask, is_optional, is_distinct_path});
+    calls_.emplace_back() = {object, Method::kAddInput, mask, is_optional, is_distinct_path};
   }
-  void add_entry_match(ObjectIndex object) { calls_.push_back({object, Method::kAddEntryMatch}); }
+  void add_entry_match(ObjectIndex object) { calls_.emplace_back() = {object, Method::kAddEntryMatch}; }
   void finish_entry() { calls_.push_back({.method = Method::kFinishEntry}); }
   void finish_inputs() { calls_.push_back({.method = Method::kFinishInputs}); }
 
@@ -617,7 +622,6 @@ struct ArrayMatcher {
 
 // Checks the limit of inputs, and returns the boundaries of ranges of the array's tasks with similar numbers of them.
 std::vector<TaskIndex> split_by_inputs(const MatchContext& context, std::vector<InputMatcher>& matchers) {
-  constexpr uint64_t kRangeInputCount = 1 << 16;
   const TaskIndex end_task = context.consumer.first_task + context.consumer.task_count;
   std::vector<TaskIndex> boundaries = {context.consumer.first_task};
   Assignment assignment(context.space.get_axis_count());

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "job/external_table.h"
+#include "job/graph_encoding.h"
 
 namespace handoff {
 namespace {
@@ -191,10 +192,9 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_p
 }
 
 uint64_t hash_job_definition(const JobGraph& graph) {
-  GraphData data = graph.get_data();
+  const GraphData& data = graph.get_data();
   uint64_t external_hash = 0;
   for (TaskIndex task = 0; task < data.tasks.size() && !data.external_records.empty(); ++task) {
-    data.tasks[task].fingerprint = 0;  // It covers the versions.
     for (const uint32_t index : data.get_external_inputs(task))
       external_hash += mix_bits(hash_external_input(data, data.external_records[index], 0) + task);
   }
@@ -208,17 +208,12 @@ uint64_t hash_job_definition(const JobGraph& graph) {
   for (const SpellingRecord& spelling : data.spellings) appended_strings.insert(spelling.key);
   for (const ExternalRecord& record : data.external_records)
     appended_strings.insert({record.name, record.location, record.version});
-  for (const StringId value : data.values) appended_strings.erase(value);
-  while (appended_strings.contains(data.string_offsets.size() - 2)) data.string_offsets.pop_back();
-  data.string_bytes.resize(data.string_offsets.back());
-  data.spellings.clear();
-  for (UploadRecord& upload : data.uploads) upload.modified_at_ns = 0;
-  for (TaskTemplate& task_template : data.templates) task_template.wrapper_length = 0;  // Release 0.4.0 lacks it.
-  const size_t name_bytes = data.get_string(data.job.name).size();
-  data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
-  for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;
-  // A job that has moved is the same job, and the claims of release 0.4.0 have the digest of this version.
-  return hash_bytes(encode_graph(data, /*version=*/3)).low + external_hash;
+  for (size_t index = 0; index < data.values.size() && !appended_strings.empty(); ++index)
+    appended_strings.erase(data.values[index]);
+  size_t string_count = data.string_offsets.size() - 1;
+  while (appended_strings.contains(string_count - 1)) --string_count;
+  // A job that has moved is the same job, and the claims of release 0.4.0 have the digest of version 3.
+  return hash_definition_encoding(data, string_count) + external_hash;
 }
 
 }  // namespace handoff
