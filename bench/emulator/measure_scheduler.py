@@ -153,14 +153,37 @@ def measure_idle(setup: Setup) -> Figures:
 
 
 def measure_clients(setup: Setup) -> Figures:
-    """Wall time and peak memory of `submit`, and of the commands that list a running job."""
-    setup.start_cluster(task_ms=10_000)
-    job_id, seconds, peak_bytes = setup.cluster.measure_command("submit", setup.generate_job())
-    figures: Figures = {"submit_s": seconds, "submit_mib": peak_bytes / MIB}
-    for command in ("status", "usage", "tasks", "objects"):
-        _, seconds, peak_bytes = setup.cluster.measure_command(command, int(job_id))
-        figures |= {f"{command}_s": seconds, f"{command}_mib": peak_bytes / MIB}
-    return figures | summarize_process(setup.cluster)
+    """Wall time and peak memory of `validate`, `submit` and a dry run, and of the requests to a saturated scheduler."""
+    cluster = setup.cluster
+    toml_path = setup.job_directory / "campaign.toml"
+    toml_text = Path(__file__).with_name("campaign.toml").read_text()
+    toml_path.write_text(toml_text.replace("batch = 200", f"batch = {round(200 * setup.scale)}"))
+    job_path = setup.generate_job()
+    figures: Figures = {}
+
+    def measure_command(name: str, *arguments: object) -> str:
+        output, seconds, peak_bytes = cluster.measure_command(*arguments)
+        figures.update({f"{name}_s": seconds, f"{name}_mib": peak_bytes / MIB})
+        return output
+
+    cluster.start_scheduler()
+    measure_command("validate", "validate", job_path)
+    cluster.run("cancel", int(measure_command("submit_toml", "submit", toml_path)))
+    job_id = int(measure_command("submit", "submit", job_path))
+    setup.start_cluster()
+    cluster.wait_for_finished_tasks(job_id, 10 * setup.worker_count)
+    for command in ("status", "usage", "tasks"):
+        measure_command(command, command, job_id)
+    measure_command("explain", "explain", job_id, "model")
+    start = time.monotonic()
+    cluster.get_metrics()
+    figures["metrics_s"] = time.monotonic() - start
+    # A child's peak memory starts at that of this process, so the commands with large outputs come last.
+    figures["objects_output_mib"] = len(measure_command("objects", "objects", job_id)) / MIB
+    figures |= summarize_process(cluster)
+    cluster.run("cancel", job_id)
+    measure_command("dry_run", "run", toml_path, "--resume", "--dry-run", "--results", cluster.directory / "results")
+    return figures
 
 
 def measure_restart(setup: Setup) -> Figures:

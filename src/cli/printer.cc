@@ -114,9 +114,14 @@ std::string format_cell(const Message& message, std::string_view path, bool hide
   if (name != path)
     return format_cell(message.GetReflection()->GetMessage(message, field), path.substr(name.size() + 1), hides_zero);
   if (hides_zero && !message.GetReflection()->HasField(message, field)) return "-";
-  const std::string cell = absl::StrJoin(get_values(message, field), ",", [&](std::string* text, const Value& value) {
-    *text += std::visit(CellVisitor{name}, value);
-  });
+  // Every row is padded to the longest cell, and an object may have thousands of holders.
+  constexpr size_t kMaxElementCount = 10;
+  const std::vector<Value> values = get_values(message, field);
+  const size_t count = std::min(values.size(), kMaxElementCount);
+  std::string cell =
+      absl::StrJoin(values.data(), values.data() + count, ",",
+                    [&](std::string* text, const Value& value) { *text += std::visit(CellVisitor{name}, value); });
+  if (count < values.size()) cell += fmt::format(",+{}", values.size() - count);
   return cell.empty() ? "-" : cell;
 }
 

@@ -25,6 +25,7 @@ struct Column {
 };
 
 // Aligned columns below a title row. A field's name selects its format: sizes, durations and times are human-readable.
+// A list shows its first ten elements and the number of the others.
 std::string format_table(const MessageList& messages, const std::vector<Column>& columns);
 
 // One "TITLE: value" line per column.

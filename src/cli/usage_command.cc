@@ -10,28 +10,37 @@
 namespace handoff {
 namespace {
 
-absl::StatusOr<pb::JobUsage> fetch_usage(SchedulerClient& client, uint32_t job, bool includes_tasks) {
-  pb::JobUsage usage;
+// Adds all pages of the sums by array, or of the tasks, to `usage`. Returns false if only the totals are left.
+absl::StatusOr<bool> fetch_pages(SchedulerClient& client, uint32_t job, bool sums_tasks, pb::JobUsage* usage) {
   absl::flat_hash_map<std::string, pb::ArrayUsage*> arrays;
   pb::ClientRequest request;
   request.mutable_usage()->set_job(job);
+  request.mutable_usage()->set_sums_tasks(sums_tasks);
   do {
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply page, client.call(request));
-    if (!page.array_usage().empty()) {
+    if (page.has_only_totals()) {
       print_notice(fmt::format("the tasks of job {} are no longer kept, only the totals of {} arrays", job,
                                page.array_usage_size()));
-      usage.Clear();
-      *usage.mutable_arrays() = page.array_usage();
-      return usage;
+      usage->Clear();
+      *usage->mutable_arrays() = page.array_usage();
+      return false;
     }
-    for (const pb::TaskUsage& task : page.task_usage()) {
-      pb::ArrayUsage*& array = arrays[task.array()];
-      if (array == nullptr) array = usage.add_arrays();
-      add_task_usage(task, array);
+    for (const pb::ArrayUsage& sums : page.array_usage()) {
+      pb::ArrayUsage*& array = arrays[sums.name()];
+      if (array == nullptr) array = usage->add_arrays();
+      merge_array_usage(sums, array);
     }
-    if (includes_tasks) usage.mutable_tasks()->MergeFrom(page.task_usage());
+    usage->mutable_tasks()->MergeFrom(page.task_usage());
     request.mutable_usage()->set_offset(page.next_offset());
   } while (request.usage().offset() != 0);
+  return true;
+}
+
+absl::StatusOr<pb::JobUsage> fetch_usage(SchedulerClient& client, uint32_t job, bool includes_tasks) {
+  pb::JobUsage usage;
+  HANDOFF_ASSIGN_OR_RETURN(const bool has_tasks, fetch_pages(client, job, /*sums_tasks=*/true, &usage));
+  if (has_tasks && includes_tasks)
+    HANDOFF_RETURN_IF_ERROR(fetch_pages(client, job, /*sums_tasks=*/false, &usage).status());
   return usage;
 }
 

@@ -1,10 +1,11 @@
-// Sums the resource usage of tasks by array.
+// Sums the resource usage of an array's tasks.
 #pragma once
 
 #include "protocol/client.pb.h"
 
 namespace handoff {
 
-void add_task_usage(const pb::TaskUsage& task, pb::ArrayUsage* array);
+// Adds the figures of other tasks of the same array to `array`.
+void merge_array_usage(const pb::ArrayUsage& other, pb::ArrayUsage* array);
 
 }  // namespace handoff

@@ -69,12 +69,13 @@ void describe_object(const CoreView& core, const Job& job, ObjectIndex object, p
 
 // Calls `add_entry` for one page of the indexes below `count` that pass the request's filters.
 template <typename GetState, typename GetName, typename AddEntry>
-void list_page(const pb::ListRequest& request, uint64_t count, pb::ClientReply* reply, GetState get_state,
-               GetName get_name, AddEntry add_entry) {
+void list_page(
+    const pb::ListRequest& request, uint64_t count, pb::ClientReply* reply, GetState get_state, GetName get_name,
+    AddEntry add_entry, absl::FunctionRef<bool()> is_page_full = [] { return false; }) {
   uint32_t remaining_count = request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
   uint64_t index = std::min(request.offset(), count);
   const uint64_t end = std::min(count, index + kMaxScannedPerPage);
-  for (; index < end && remaining_count > 0; ++index) {
+  for (; index < end && remaining_count > 0 && !is_page_full(); ++index) {
     const std::string_view entry_state = get_state(index);
     if (entry_state.empty() || (!request.state().empty() && request.state() != entry_state)) continue;
     if (!request.name_prefix().empty() && !get_name(index).starts_with(request.name_prefix())) continue;
@@ -233,7 +234,13 @@ void list_tasks(const CoreView& core, const Job& job, const pb::ListRequest& req
 
 void list_usage(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
   *reply->mutable_array_usage() = job.journaled.usage.arrays();
-  if (!reply->array_usage().empty()) return;
+  reply->set_has_only_totals(!reply->array_usage().empty());
+  if (reply->has_only_totals()) return;
+  if (request.sums_tasks() && job.graph != nullptr) {
+    const uint64_t task_count = job.graph->get_task_count();
+    const TaskIndex end = sum_usage_page(job, std::min(request.offset(), task_count), reply->mutable_array_usage());
+    return reply->set_next_offset(end < task_count ? end : 0);
+  }
   list_task_page(job, request, reply, [&](TaskIndex task) {
     pb::TaskUsage* usage = reply->add_task_usage();
     build_task_usage(job, task, usage);
@@ -243,10 +250,20 @@ void list_usage(const Job& job, const pb::ListRequest& request, pb::ClientReply*
 }
 
 void list_objects(const CoreView& core, const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  // One object may have thousands of holders and a million consumers.
+  constexpr size_t kMaxHolderCount = 100'000;
+  constexpr size_t kMaxConsumerCount = 2'000'000;
+  size_t holder_count = 0;
+  size_t consumer_count = 0;
   list_page(
       request, job.objects.size(), reply, [&](ObjectIndex object) { return get_object_state(core, job, object); },
       [&](ObjectIndex object) { return job.graph->get_object_name(object); },
-      [&](ObjectIndex object) { describe_object(core, job, object, reply->add_objects()); });
+      [&](ObjectIndex object) {
+        describe_object(core, job, object, reply->add_objects());
+        holder_count += job.objects[object].holders.size();
+        consumer_count += job.graph->get_consumers(object).size();
+      },
+      [&] { return holder_count >= kMaxHolderCount || consumer_count >= kMaxConsumerCount; });
 }
 
 void list_result_paths(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
