@@ -31,8 +31,8 @@ class UsageSums {
     raise_maximum(sums.timeout_ms, job_.graph->get_timeout_ms(task));
     if (!is_measured(row)) return true;
     ++sums.measured_task_count;
-    sums.run_time_ms += row.run_time_ms;
-    sums.cpu_time_us += row.cpu_time_us;
+    sums.run_seconds += row.run_time_ms / 1000.0;
+    sums.cpu_seconds += to_seconds(static_cast<TimeUs>(row.cpu_time_us));
     sums.output_bytes += row.output_bytes;
     raise_maximum(sums.max_run_time_ms, row.run_time_ms);
     raise_maximum(sums.peak_memory_bytes, row.peak_memory_bytes);
@@ -46,9 +46,9 @@ class UsageSums {
       array.set_name(job_.graph->get_array(sums.array).name);
       array.set_task_count(sums.task_count);
       array.set_measured_task_count(sums.measured_task_count);
-      array.set_run_seconds(static_cast<double>(sums.run_time_ms) / 1000);
+      array.set_run_seconds(sums.run_seconds);
       array.set_max_run_seconds(static_cast<double>(sums.max_run_time_ms) / 1000);
-      array.set_cpu_seconds(to_seconds(static_cast<TimeUs>(sums.cpu_time_us)));
+      array.set_cpu_seconds(sums.cpu_seconds);
       if (array.run_seconds() > 0) array.set_mean_cpus(array.cpu_seconds() / array.run_seconds());
       array.set_peak_memory_bytes(sums.peak_memory_bytes);
       array.set_output_bytes(sums.output_bytes);
@@ -67,9 +67,9 @@ class UsageSums {
     uint32_t array = 0;
     uint64_t task_count = 0;
     uint64_t measured_task_count = 0;
-    uint64_t run_time_ms = 0;
+    double run_seconds = 0;
     uint64_t max_run_time_ms = 0;
-    uint64_t cpu_time_us = 0;
+    double cpu_seconds = 0;
     uint64_t peak_memory_bytes = 0;
     uint64_t output_bytes = 0;
     uint64_t max_output_bytes = 0;
