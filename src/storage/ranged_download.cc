@@ -14,6 +14,8 @@ namespace handoff {
 namespace {
 
 constexpr int kPartialContent = 206;
+// Until a download fails, the status of its job does not name the outage, and no other worker tries.
+constexpr TimeUs kMaxOutageWaitUs = 300 * kSecond;
 
 std::optional<uint64_t> parse_number_after(std::string_view text, std::string_view separator) {
   const size_t index = text.find(separator);
@@ -144,6 +146,7 @@ absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpRes
 
 absl::StatusOr<ObjectInfo> download_in_ranges(std::string_view url, const DownloadOptions& options,
                                               TimeUs retry_timeout_us, const GetFunction& send_get, ByteSink sink) {
+  const TimeUs started_at_us = get_time_us();
   RangeReader first_range(url, options.expected_version, 0, kPartBytes, sink);
   HANDOFF_RETURN_IF_ERROR(first_range.read_range(retry_timeout_us, send_get));
   const ObjectInfo& info = first_range.get_info();
@@ -156,8 +159,10 @@ absl::StatusOr<ObjectInfo> download_in_ranges(std::string_view url, const Downlo
       buffer = buffer.subspan(bytes.size());
       return absl::OkStatus();
     };
+    // An error discards the bytes so far, so the part waits for as long as those have taken.
+    const TimeUs timeout_us = std::max(retry_timeout_us, std::min(get_time_us() - started_at_us, kMaxOutageWaitUs));
     return RangeReader(url, info.version, offset, offset + buffer.size(), append_bytes)
-        .read_range(retry_timeout_us, send_get);
+        .read_range(timeout_us, send_get);
   };
   const auto deliver_part = [&](uint64_t, std::span<char> buffer) { return sink({buffer.data(), buffer.size()}); };
   HANDOFF_RETURN_IF_ERROR(run_part_pipeline(info.size_bytes - start_offset, kPartBytes,

@@ -19,7 +19,8 @@ absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpRes
 std::string remove_quotes(std::string_view etag);
 
 // Implements Storage::download_object with concurrent range requests, or with one request if the server ignores ranges.
-// A request that fails continues at its offset.
+// A request that fails continues at its offset, for `retry_timeout_us`, or for as long as the download has run if that
+// is longer, up to five minutes.
 absl::StatusOr<ObjectInfo> download_in_ranges(std::string_view url, const DownloadOptions& options,
                                               TimeUs retry_timeout_us, const GetFunction& send_get, ByteSink sink);
 

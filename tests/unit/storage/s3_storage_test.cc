@@ -123,6 +123,26 @@ TEST_P(S3FaultTest, TransientFaultsCostOnlyTime) {
   EXPECT_OK(storage_->create_object(url_ + "lock", "mine"));
 }
 
+TEST_P(S3FaultTest, LongDownloadWaitsLongerThanTheRetryTimeout) {
+  ASSERT_OK(upload_bytes(url_ + "object", large_contents_));
+  config_.retry_timeout_us = 0;
+  use_proxy();
+  std::string contents;
+  EXPECT_OK(storage_
+                ->download_object(url_ + "object", {},
+                                  [&](std::string_view bytes) {
+                                    if (contents.empty()) {
+                                      std::this_thread::sleep_for(
+                                          std::chrono::seconds(2));  // The first part takes this long.
+                                      set_faults(R"([{"action": "error", "count": 2}])");
+                                    }
+                                    contents += bytes;
+                                    return absl::OkStatus();
+                                  })
+                .status());
+  EXPECT_TRUE(contents == large_contents_);
+}
+
 TEST_P(S3FaultTest, ErrorsNameTheUrlAndTheCause) {
   config_.retry_timeout_us = 50 * kMillisecond;
   config_.idle_timeout_us = 2 * kSecond;
