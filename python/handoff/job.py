@@ -12,6 +12,8 @@ from numbers import Integral, Real
 from pathlib import Path
 from typing import Any, Literal
 
+_ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
+
 
 @dataclass(frozen=True)
 class Task:
@@ -38,6 +40,11 @@ def _to_text(value: Any) -> str:
 
 def _to_json_value(value: Any) -> Any:
     """Converts paths, bytes, NumPy's numbers, mappings and iterables. Raises TypeError or ValueError."""
+    if type(value) is str and value.isascii():
+        return value
+    # A large job has tens of millions of strings in such lists, which need no call each.
+    if type(value) in (list, tuple) and set(map(type, value)) <= {str} and "".join(value).isascii():
+        return list(value)
     if isinstance(value, str | bytes | os.PathLike):
         return _to_text(value)
     if isinstance(value, Task):
@@ -83,7 +90,7 @@ def _convert_arguments(owner: str, arguments: Mapping[str, Any]) -> dict[str, An
 
 
 def _format_line(keys: Mapping[str, Any]) -> bytes:
-    return json.dumps(keys, ensure_ascii=False, separators=(",", ":")).encode("utf-8", "surrogateescape") + b"\n"
+    return _ENCODER.encode(keys).encode("utf-8", "surrogateescape") + b"\n"
 
 
 def _add_entry(entries: dict[str, str], kind: str, name: str, path: str | os.PathLike[str]) -> None:

@@ -72,18 +72,19 @@ MessageList list_rows(const pb::ClientReply& reply) {
   return rows;
 }
 
-// Returns a reply with at most `limit` rows, and the offset at which the listing continues.
-absl::StatusOr<pb::ClientReply> fetch_rows(SchedulerClient& client, Listing listing, uint32_t job,
-                                           const ListArguments& arguments, uint64_t limit) {
+// Passes at most `limit` rows to `handle_page`. Returns the offset at which the listing continues, or 0.
+absl::StatusOr<uint64_t> fetch_rows(SchedulerClient& client, Listing listing, uint32_t job,
+                                    const ListArguments& arguments, uint64_t limit,
+                                    absl::FunctionRef<void(const pb::ClientReply&)> handle_page) {
   pb::ClientRequest request;
-  pb::ClientReply rows;
   if (listing == Listing::kJobs || listing == Listing::kWorkers) {
     if (listing == Listing::kJobs) request.mutable_jobs();
     if (listing == Listing::kWorkers) request.mutable_workers();
-    HANDOFF_ASSIGN_OR_RETURN(rows, client.call(request));
-    rows.set_next_offset(listing == Listing::kJobs ? select_rows(rows.mutable_jobs(), arguments, limit)
-                                                   : select_rows(rows.mutable_workers(), arguments, limit));
-    return rows;
+    HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply rows, client.call(request));
+    const uint64_t next_offset = listing == Listing::kJobs ? select_rows(rows.mutable_jobs(), arguments, limit)
+                                                           : select_rows(rows.mutable_workers(), arguments, limit);
+    handle_page(rows);
+    return next_offset;
   }
   pb::ListRequest& list = *(listing == Listing::kTasks     ? request.mutable_tasks()
                             : listing == Listing::kObjects ? request.mutable_objects()
@@ -96,11 +97,10 @@ absl::StatusOr<pb::ClientReply> fetch_rows(SchedulerClient& client, Listing list
     list.set_limit(std::min(limit, kMaxPageRows));
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply page, client.call(request));
     limit -= std::min<uint64_t>(limit, list_rows(page).size());
-    rows.MergeFrom(page);
+    handle_page(page);
     list.set_offset(page.next_offset());
   } while (list.offset() != 0 && limit > 0);
-  rows.set_next_offset(list.offset());
-  return rows;
+  return list.offset();
 }
 
 void print_rows(const CommonArguments& common, Listing listing, const pb::ClientReply& reply) {
@@ -186,10 +186,16 @@ CommandResult run_list_command(const CommonArguments& common, Listing listing, u
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   SchedulerClient client(access);
   const uint64_t limit = arguments.limit.value_or(common.print_json ? 0 : kDefaultTableRowLimit);
-  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply,
-                           fetch_rows(client, listing, job, arguments, limit == 0 ? UINT64_MAX : limit));
-  print_rows(common, listing, reply);
-  if (reply.next_offset() != 0) print_notice(fmt::format("the listing continues at --offset {}", reply.next_offset()));
+  pb::ClientReply table;
+  // The JSON of a large job has gigabytes, so it is printed page by page.
+  JsonListPrinter json_printer;
+  const auto handle_page = [&](const pb::ClientReply& page) {
+    common.print_json ? json_printer.print_elements(list_rows(page)) : table.MergeFrom(page);
+  };
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t next_offset,
+                           fetch_rows(client, listing, job, arguments, limit == 0 ? UINT64_MAX : limit, handle_page));
+  common.print_json ? json_printer.finish_list() : print_rows(common, listing, table);
+  if (next_offset != 0) print_notice(fmt::format("the listing continues at --offset {}", next_offset));
   return kExitSuccess;
 }
 

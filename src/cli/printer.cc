@@ -143,6 +143,15 @@ std::string format_json(const MessageList& messages) {
   return fmt::format("{}\n", buffer.GetString());
 }
 
+void JsonListPrinter::print_elements(const MessageList& messages) {
+  if (messages.empty()) return;
+  std::string text = format_json(messages);
+  if (std::exchange(has_element_, true)) text.front() = ',';
+  print_output(std::string_view(text).substr(0, text.rfind(']')));
+}
+
+void JsonListPrinter::finish_list() const { print_output(has_element_ ? "]\n" : "[]\n"); }
+
 std::string format_table(const MessageList& messages, const std::vector<Column>& columns) {
   std::vector<std::string> lines(messages.size() + 1);
   std::vector<std::string> cells(lines.size());

@@ -18,6 +18,16 @@ using MessageList = std::vector<const google::protobuf::Message*>;
 std::string format_json(const google::protobuf::Message& message);
 std::string format_json(const MessageList& messages);
 
+// Prints what format_json returns for a list, a few elements at a time.
+class JsonListPrinter {
+ public:
+  void print_elements(const MessageList& messages);
+  void finish_list() const;
+
+ private:
+  bool has_element_ = false;
+};
+
 struct Column {
   std::string_view title;
   std::string_view field;   // A field name, or a path such as "task_counts.failed".

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/populate.h"
 #include "job/container_table.h"
 #include "job/external_table.h"
 #include "job/job_file.h"
@@ -26,11 +27,11 @@ class GraphBuilder {
 
   // Views of its strings are invalidated by every non-const method.
   const GraphData& get_data() const { return data_; }
-  void reserve_string_bytes(size_t size_bytes) { data_.string_bytes.reserve(size_bytes); }
+  void reserve_string_bytes(size_t size_bytes) { reserve_huge_pages(data_.string_bytes, size_bytes); }
   // For that many tasks with a template each.
   void reserve_tasks(size_t task_count) {
-    data_.tasks.reserve(task_count);
-    data_.templates.reserve(task_count);
+    reserve_huge_pages(data_.tasks, task_count);
+    reserve_huge_pages(data_.templates, task_count);
   }
   // Equal strings get equal ids.
   StringId intern_string(std::string_view text);
