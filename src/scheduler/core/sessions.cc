@@ -11,6 +11,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/journal_conflicts.h"
 #include "scheduler/core/loss_evidence.h"
+#include "scheduler/core/preloads.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
@@ -215,10 +216,13 @@ void repeat_fetches(State& state, WorkerEntry& worker) {
 // is deleted only at the end of the turn, because a later event of the turn may report a loss that needs it.
 void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello) {
   absl::flat_hash_map<ObjectId, ReplicaState> reported_states;
+  reported_states.reserve(hello.replicas_size());
+  worker.replicas.reserve(hello.replicas_size());
   auto running_downloads = worker.downloads;
   for (const pb::InventoryEntry& entry : hello.replicas()) {
     const Job* job = find_object_job(state, entry.id());
     if (job == nullptr) continue;
+    preload_object(*job, entry.id().object());
     running_downloads.erase(job->get_key(entry.id().object()));
     if (is_unconfirmed_download(*job, worker, entry)) continue;
     reported_states[from_proto(entry.id())] = entry.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable;

@@ -147,12 +147,15 @@ class DefaultPolicy : public Policy {
   // Adds the job's next tasks to the queues. Returns whether all have been added.
   bool add_tasks(JobState& job, JobStart& start) {
     constexpr int64_t kRowsPerQueuedTask = 4;
+    // After a restart, the Hellos and reports of all workers make turns long, and so there are few of them.
+    constexpr int64_t kRestoredJobFactor = 6;
+    int64_t row_count = (has_run(job.job) ? kRestoredJobFactor : 1) * get_scan_row_count(state_.core.get_options());
     const std::vector<TaskIndex>& order = job.job.plan->task_order;
     if (start.added_task_count == 0) {
-      if (!job.model.continue_refresh(get_scan_row_count(state_.core.get_options()))) return false;
+      if (!job.model.continue_refresh(row_count)) return false;
       start_regression_if_due(job);
     }
-    for (int64_t row_count = get_scan_row_count(state_.core.get_options()); start.added_task_count < order.size();) {
+    while (start.added_task_count < order.size()) {
       if (row_count <= 0) return false;
       const TaskIndex task = order[start.added_task_count++];
       // A change may have queued it before the first estimates.

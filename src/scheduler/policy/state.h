@@ -8,7 +8,6 @@
 
 #include <deque>
 
-#include "base/populate.h"
 #include "scheduler/core/commands.h"
 #include "scheduler/model/cluster_model.h"
 #include "scheduler/model/job_model.h"
@@ -113,11 +112,10 @@ struct JobState {
       : job(job),
         negated_priority(-int64_t{job.graph->get_priority()}),
         model(job),
+        tasks(job.tasks.size()),
         waiting_output_bytes(job.tasks.size()),
-        waiting_cpus(job.tasks.size()) {
-    resize_and_populate(tasks, job.tasks.size());
-    resize_and_populate(risks, job.tasks.size());
-  }
+        waiting_cpus(job.tasks.size()),
+        risks(job.tasks.size()) {}
 
   const Job& job;
   const int64_t negated_priority;
