@@ -26,6 +26,7 @@ describes the present.
 | [priorities](priorities.md) | Job priorities in a worker's own queue |
 | [scheduler-throughput](scheduler-throughput.md) | The scheduler's throughput, CPU time and stalls |
 | [scheduler-cache-misses](scheduler-cache-misses.md) | The state machine at scale: polling, scans and cache misses |
+| [mass-events](mass-events.md) | Restarts, losses and drains with 2 million tasks, and the least that a turn could cost |
 | [recovered-homes](recovered-homes.md) | Homes follow from the replicas after a restart or a new split |
 | [protected-objects](protected-objects.md) | One rule for the copies of what cannot be recomputed, in place of mirroring and third copies |
 | [stalls-per-job](stalls-per-job.md) | Four steps for a job without disk space, whatever other jobs do |
