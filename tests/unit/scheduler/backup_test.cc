@@ -104,6 +104,34 @@ TEST_F(BackupTest, TaskThatAlwaysFailsGetsFewBackupsAlsoAcrossRestart) {
   EXPECT_EQ(commands_->get_view().find_job(1)->get_row(0).backup_count, kMaxBackupCount);
 }
 
+TEST_F(BackupTest, ChangedInputEndsBothAttempts) {
+  constexpr Key kReader = kTask + 1;
+  responsive_worker_ids_ = {1, 2, 3};
+  for (const uint64_t worker_id : responsive_worker_ids_) connect_worker(worker_id);
+  submit_job(compile_json_lines(R"({"name":"make","command":"true","outputs":["x","y"]}
+{"name":"read","command":"true","inputs":["make/x"],"speculate":true}
+{"name":"other","command":"true","inputs":["make/y"]})")
+                 .value()
+                 .graph);
+  ASSERT_EQ(commands_->assign_task(kTask, 0), Refusal::kNone);
+  send_attempt_succeeded(1, {1, 0, 1}, {0, 0});
+  pb::InventoryEntry replica;
+  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+  connect_worker(4, 1, {replica});
+  ASSERT_EQ(commands_->assign_task(kReader, 0), Refusal::kNone);
+  send_message(1, make_start_message({1, 1, 1}));
+  ASSERT_EQ(commands_->assign_backup(kReader, 3), Refusal::kNone);
+
+  send_replica_lost(1, {1, 1, 1});
+  take_messages();
+  ASSERT_EQ(commands_->assign_task(kTask, 1), Refusal::kNone);
+  send_attempt_succeeded(2, {1, 0, 2}, {5, 5});
+  send_attempt_succeeded(4, {1, 1, 2}, {});
+  send_attempt_succeeded(1, {1, 1, 1}, {});
+  const TaskRow& row = commands_->get_view().find_job(1)->get_row(1);
+  EXPECT_EQ(std::pair(row.state, row.committed_attempt), std::pair(TaskState::kPending, 0U));
+}
+
 // Two workers run two tasks. That on worker 2 ends after 10 s, and that on worker 1 goes on.
 class StragglerStatusTest : public SchedulerTest {
  protected:
