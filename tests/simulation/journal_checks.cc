@@ -197,6 +197,9 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
     check_discarded_attempt(job, task, previous.get_attempt());
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
+  // No later record may put the bytes of another attempt among those of the committed one.
+  if (row.has_committed() && row.committed_attempt == previous.committed_attempt && record.output_sizes_size() > 0)
+    check_committed_bytes(job, {record.job(), task, row.committed_attempt});
   if (row.state == previous.state) return;
   if (previous.state == TaskState::kSaving && row.committed_attempt == 0) job.discard_times[task] = turn_time_;
   if (row.state == TaskState::kDone && job.get_rerun_mode(task) == RerunMode::kNever && previous.attempt_count > 0)

@@ -36,14 +36,14 @@ pb::JobStatus run_behind(const std::string& first_text, const std::string& secon
 
 // The task reserves the whole disk, on which the file needs its second copy, but its job has booked no byte.
 TEST(WholeDiskReservationTest, UploadOfAnotherJobWaitsForLongTask) {
-  const SimulationResult result = run_simulation(
-      {.workers = {{.disk_limit_bytes = 30 * kMegabyte, .machine_id = 1},
-                   {.disk_limit_bytes = 30 * kMegabyte, .machine_id = 2}},
-       .jobs = {make_job(R"({"name":"long","command":["task","long","--sleep-ms","100000"]})", kSecond),
-                make_job(R"({"files":{"f":"f"}}
+  const SimulationResult result =
+      run_simulation({.workers = {{.disk_limit_bytes = 30 * kMegabyte, .machine_id = 1},
+                                  {.disk_limit_bytes = 30 * kMegabyte, .machine_id = 2}},
+                      .jobs = {make_job(R"({"name":"long","command":["task","long","--sleep-ms","100000"]})", kSecond),
+                               make_job(R"({"files":{"f":"f"}}
 {"name":"t","inputs":["files/f"],"command":["task","t"]})",
-                         5 * kSecond)},
-       .deadline = 1000 * kSecond});
+                                        5 * kSecond)},
+                      .deadline = 1000 * kSecond});
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
 }
