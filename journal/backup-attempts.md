@@ -38,9 +38,37 @@ Only this threshold was tried on the nights.
   fourfold. The threshold uses finished attempts only.
 - A step with one task has no sample, and a hang there would hold the job with `speculate` too. Such a task is compared with the job's slowest step.
 - A dropped attempt reports no run time, so its worker would never be found slow. The ratio of the two attempts' times is now a sample of that worker's speed.
-- Backups that take slots from ready tasks were expected to be necessary, because no slot idles for the half hour after the fault. They were not, and were not built.
+- A wrong guess: that backups would have to take slots from ready tasks, because the fleet is still busy at the time of the fault. Idle slots suffice on both nights.
+
+## Measurements
+
+Makespan over the bound from `bench/run_fleet.py --simulator`, one figure per seed. The goal was 1.15.
+
+| Night | Seeds | Without `speculate` | With it | Backups |
+|---|---|---|---|---|
+| `slow` | 201 to 203 | 1.175, 1.111, 1.250 | 1.105, 1.094, 1.100 | 9, 11, 10 |
+| `slow` | 211 to 213 | | 1.111, 1.091, 1.103 | 6, 14, 23 |
+| `hang` | 201 to 203 | 1.794, 1.760, 1.758 | 1.118, 1.091, 1.102 | 2, 1, 2 |
+| `hang` | 211 to 213 | | 1.106, 1.106, 1.112 | 3, 1, 5 |
+| `steady` | 211 to 213 | 1.115, 1.098, 1.104 | 1.115, 1.096, 1.110 | 2, 1, 4 |
+
+What remains is the tail of the night without faults. The bytes moved per byte written stay between 0.67 and 0.72 in all rows. The gain of the
+sample of the worker's speed was not measured by itself.
 
 ## Testing
 
-`faults --speculate` lets attempts hang shortly before the faults. The default policy starts a backup in about one seed of five, and the hostile policy
-about eight per seed. The checker's one wrong verdict came from a turn that resumed an attempt in a `Welcome` and then dropped it: it took the attempt's puts for replicas.
+`faults --speculate` lets attempts hang shortly before the faults. The default policy starts 0.6 backups per seed, and the hostile policy
+about eight. The checker's one wrong verdict came from a turn that resumed an attempt in a `Welcome` and then dropped it: it took the attempt's puts for replicas.
+
+| Planted bug | First seed | Caught as |
+|---|--:|---|
+| `both_attempts_commit` | 47 | The committed attempt is not the current one |
+| `outputs_of_two_attempts_mix` | 46 | The committed attempt did not write the journaled bytes. Before that check, it showed only as a job that did not end, at seed 460 |
+| `loser_keeps_running` | 1 | An output of a dropped attempt stays |
+| `loser_keeps_its_puts` | 6 | The worker's digest differs |
+| `backup_without_speculate` | 15 | A task without the key has two attempts |
+| `backup_kills_long_attempt` | 1 | An attempt is discarded on a healthy worker |
+| `backup_survives_rollback` | 3764 | A commit with a superseded input. A rollback rarely meets two attempts, so a unit test covers it too |
+
+The hangs also found an older bug. An attempt of unknown size reserves all of a small disk and books nothing, so another job, whose upload
+needed that disk, counted as deadlocked and failed. `is_deadlocked` now sees that reservation.
