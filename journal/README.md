@@ -324,6 +324,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-reproduce-recomputation](bug-reproduce-recomputation.md) | `reproduce` mixed runs, dropped healthy inputs and left a held job |
 | [bug-reproduce-repeats](bug-reproduce-repeats.md) | A repeated `reproduce` installed an outdated input, or was refused |
 | [bug-rerun-env-misses-derived-results](bug-rerun-env-misses-derived-results.md) | `--rerun-env` kept results that were made from outputs of the old value |
+| [bug-reservation-fails-upload](bug-reservation-fails-upload.md) | A small job failed for space beside another job's first task |
 | [bug-resets-restart-transfers](bug-resets-restart-transfers.md) | Periodic connection resets prevented a client's transfers |
 | [bug-restart-discards-syncing-attempt](bug-restart-discards-syncing-attempt.md) | A scheduler restart discarded a finished attempt (K29) |
 | [bug-restart-forgets-decisions](bug-restart-forgets-decisions.md) | A scheduler restart forgot decisions that were only in memory |

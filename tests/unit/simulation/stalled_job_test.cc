@@ -88,6 +88,24 @@ TEST(StalledOrderTest, JobWithoutHintsStartsNoNeverTaskAheadWhileAnotherJobHolds
   EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
 }
 
+// The task without a hint reserves the whole small disk of the only worker that can protect the input file.
+TEST(StalledCopyTest, InputFileWaitsForTheReservationOfAnotherJob) {
+  JobScenario running_job = compile_job(
+      R"({"name":"long","outputs":["o"],"resources":{"gpu":1},"command":["task","long","--sleep-ms","100000","o:1"]})");
+  running_job.submit_time = kSecond;
+  const std::string text = R"({"files":{"f":"f"}}
+{"name":"read","inputs":["files/f"],"disk":1,"command":["task","read"]})";
+  const JobScenario job = {.graph = compile_json_lines(text, {.known_contents = {{"f", {1000, {1, 1}}}}}).value().graph,
+                           .submit_time = 5 * kSecond};
+  const SimulationResult result =
+      run_simulation({.workers = {{.disk_limit_bytes = 10'000'000, .resource_counts = {{"gpu", 1}}},
+                                  {.disk_limit_bytes = 10'000'000, .is_ephemeral = true}},
+                      .jobs = {running_job, job},
+                      .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
+}
+
 TEST_P(StalledJobTest, JobSpillsToItsStore) {
   const SimulationResult result = run_job("{\"store\":\"file:///store\"}\n" + make_wide_job(8), {kWorker, kWorker});
   expect_early_end(result, "finished");
