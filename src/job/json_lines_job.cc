@@ -22,6 +22,10 @@ namespace {
 
 constexpr std::string_view kDefaultArrayName = "tasks";
 
+// The first pass resolves this many chunks at a time. It then waits for the slowest thread, which takes long on a busy
+// machine.
+constexpr size_t kResolvedChunkCount = 64;
+
 // Stands for an input that the second pass resolves.
 constexpr ObjectIndex kDeferredInput = UINT32_MAX;
 
@@ -107,7 +111,7 @@ class JsonLinesCompiler {
       for (const JobError& warning : chunk.warnings) builder_.add_warning(warning.location, warning.message);
       input_count_ += chunk.inputs.size();
       add_tasks(chunk);
-      if (unresolved_chunks_.size() == kPipelineThreadCount) resolve_known_inputs();
+      if (unresolved_chunks_.size() == kResolvedChunkCount) resolve_known_inputs();
     };
     run_ordered_pipeline([&] { return reader_.read_chunk(); },
                          [&](TextChunk chunk) { return parse_chunk(std::move(chunk), path_); }, add_chunk);

@@ -15,6 +15,8 @@ void add_consumers(const JobGraph& graph, DependencyGraph* dependencies) {
   };
   const uint32_t task_count = graph.get_task_count();
   std::vector<ConsumerState> states(task_count);
+  // An upper bound. Unused capacity takes no pages, whereas growth would hold the values twice.
+  dependencies->consumers.values.reserve(graph.get_data().input_objects.size());
   for (TaskIndex task = 0; task < task_count; ++task) {
     for (ObjectIndex object : graph.get_outputs(task)) {
       const std::span<const TaskIndex> consumers = graph.get_consumers(object);

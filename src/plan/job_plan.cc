@@ -88,7 +88,8 @@ JobPlan build_job_plan(const JobGraph& graph) {
 }
 
 std::optional<JobPlan> revise_job_plan(const JobGraph& graph, JobPlan plan, std::span<const double> class_bytes) {
-  const DependencyGraph dependencies = build_dependency_graph(graph);
+  plan.task_consumers = {};  // The dependencies have the same lists, which are the largest part of a plan.
+  DependencyGraph dependencies = build_dependency_graph(graph);
   const TaskGroups groups = find_task_groups(graph, dependencies);
   std::vector<double> task_bytes(graph.get_task_count());
   for (const TaskIndex task : plan.task_order) {
@@ -99,6 +100,7 @@ std::optional<JobPlan> revise_job_plan(const JobGraph& graph, JobPlan plan, std:
       revise_serial_order(graph, dependencies, task_bytes, plan.task_order, order_tasks(dependencies, groups));
   if (order == plan.task_order) return std::nullopt;
   set_order(order_kept_results(graph, std::move(order)), groups, &plan);
+  plan.task_consumers = std::move(dependencies.consumers);
   return plan;
 }
 

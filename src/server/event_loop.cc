@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "base/units.h"
+#include "server/free_memory.h"
 #include "server/state_directory.h"
 
 namespace handoff {
@@ -217,12 +218,15 @@ void EventLoop::remove_garbage_if_due() {
 
 void EventLoop::start_background_work(BackgroundWork work) {
   asio::post(background_pool_, [this, work = std::move(work)]() mutable {
+    const TimeUs start_us = get_time_us();
     std::exchange(work.run, nullptr)();
-    if (!work.complete) return;
-    asio::post(io_context_, [this, complete = std::move(work.complete)] {
-      begin_event();
-      complete();
-    });
+    if (work.complete) {
+      asio::post(io_context_, [this, complete = std::move(work.complete)] {
+        begin_event();
+        complete();
+      });
+    }
+    release_memory_after_work(start_us);
   });
 }
 

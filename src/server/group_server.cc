@@ -12,11 +12,9 @@
 #include "group/member_service.h"
 #include "net/socket.h"
 #include "server/event_loop.h"
+#include "server/free_memory.h"
 #include "server/sampling.h"
 #include "server/state_directory.h"
-
-// jemalloc's control function. It is null in programs with another allocator: unit tests and sanitizer builds.
-extern "C" [[gnu::weak]] int mallctl(const char* name, void* value, size_t* size, void* new_value, size_t new_size);
 
 namespace handoff {
 namespace {
@@ -123,14 +121,6 @@ absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<
   return status;
 }
 
-// jemalloc returns an arena's free pages to the kernel only while its threads allocate. The threads of a term are idle
-// or gone afterwards, and other threads free their blocks for some time. The index 4096 is MALLCTL_ARENAS_ALL.
-void release_free_memory() {
-  if (mallctl == nullptr) return;
-  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
-  mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
-}
-
 // Returns the shell command that has started this process, without --confirm-journal.
 absl::StatusOr<std::string> read_own_command() {
   HANDOFF_ASSIGN_OR_RETURN(const std::string bytes, read_file("/proc/self/cmdline"));
@@ -169,7 +159,7 @@ absl::Status run_member(const ServerOptions& options, const Access& access) {
                                                std::bind_front(&MemberService::fetch_graph_from_peers, service.get()));
     const auto run_idle_work = [&] {
       for (std::string& token : graphs->update_entries()) service->report_damaged_graph(std::move(token));
-      release_free_memory();
+      release_free_memory();  // Other threads free the blocks of an ended term for some time.
     };
     HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term(run_idle_work));
     if (!term) return absl::OkStatus();

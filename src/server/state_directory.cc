@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "base/units.h"
 #include "journal/journal_directory.h"
+#include "server/free_memory.h"
 
 namespace handoff {
 namespace {
@@ -96,12 +97,15 @@ absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_
 
 absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,
                                                            std::string graph_bytes) {
+  const TimeUs start_us = get_time_us();
   HANDOFF_ASSIGN_OR_RETURN(std::shared_ptr<const JobGraph> graph, JobGraph::parse(graph_bytes));
   auto plan = std::async(std::launch::async, [graph] { return build_job_plan(*graph); });
   // The bytes are freed before the job's tables are allocated.
   const absl::Status status = journal.store_graph(token, std::exchange(graph_bytes, {}));
   HANDOFF_RETURN_IF_ERROR(add_context(status, "the scheduler cannot store the job"));
-  return prepare_job(std::move(graph), [&] { return plan.get(); });
+  std::shared_ptr<Job> job = prepare_job(std::move(graph), [&] { return plan.get(); });
+  release_memory_after_work(start_us);
+  return job;
 }
 
 }  // namespace handoff

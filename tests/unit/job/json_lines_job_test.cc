@@ -169,7 +169,7 @@ TEST_F(JsonLinesJobTest, CompilesLongChainThatSpansManyChunks) {
 TEST_F(JsonLinesJobTest, KeepsOrderOfEarlierAndLaterInputsAcrossChunks) {
   constexpr int kTaskCount = 12'000;
   write_text("reference", "text");
-  // The lines have 1 kB, so the text of the first ones is freed before the last ones are read.
+  // The lines have 6 kB, so the text of the first ones is freed before the last ones are read.
   std::string text = R"({"name":"named","files":{"ref":"reference"}})"
                      "\n"
                      R"({"name":"t0","command":"x","outputs":["o","p"]})";
@@ -178,7 +178,7 @@ TEST_F(JsonLinesJobTest, KeepsOrderOfEarlierAndLaterInputsAcrossChunks) {
         "\n"
         R"({{"name":"t{}","command":"{}","outputs":["o","p"],"inputs":["last/o","t{}/p","files/ref","t0/*"],)"
         R"("optional_inputs":"t{}/o"}})",
-        task, std::string(1000, 'x'), task - 1, task / 2);
+        task, std::string(6000, 'x'), task - 1, task / 2);
     if (task == 7) text.append(3'000'000, ' ');
   }
   load_job("job.jsonl", text + "\n" + R"({"name":"last","command":"x","outputs":"o"})");
