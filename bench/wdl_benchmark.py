@@ -158,6 +158,9 @@ def main() -> None:
         directory = Path(name)
         os.environ["PATH"] = f"{REPOSITORY / 'build'}:{os.environ['PATH']}:{SERVER_DIRECTORY.absolute() / 'bin'}"
         os.environ["PYTHONPATH"] = str(arguments.python_directory.absolute())
+        # An installation has the bytecode of its modules, which a checkout may lack.
+        os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+        os.environ["PYTHONPYCACHEPREFIX"] = str(directory / "bytecode")
         os.environ["APPTAINER_CONFIGDIR"] = str(directory / "apptainer")
         if "compile" in arguments.parts:
             measure_compilation(directory)

@@ -23,6 +23,9 @@ These were decided by their cases, which are in `tests/integration/test_containe
 The version of an external directory follows symbolic links, and so fails on a root file system, whose links are absolute or form cycles. An image
 directory has a walk of its own that does not.
 
+A step may have a `wrapper` around its container, which [the WDL runner needs](wdl-front-end.md#containers). With the job's default image that stays an error,
+because most wrappers start a container of their own.
+
 ## Cost
 
 These are single runs of `handoff run --local 1` with the command `true`, on 4 CPUs of a machine with a load of about 90.

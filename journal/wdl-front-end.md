@@ -14,38 +14,85 @@ depends on no call. The rest becomes terms, which a runner evaluates in the sand
 |---|---|---|
 | Who schedules | One job, with a task per shard | miniwdl's state machine yields a call only after its inputs exist |
 | What a task receives | Its own syntax tree as JSON, without positions | A pickle of the document, as in a prototype on 0.5.0: any edit outdates every task |
-| File outputs | One directory per WDL output, which may be empty | One file per output needs optional outputs for `File?` and for skipped calls |
-| Workflow outputs | The producers' outputs are the results, and the client evaluates the terms | A task per output gathers the cohort, so an added sample would rerun every shard |
-| Paths in commands | Links in the sandbox | The prototype mounted each sandbox at a fixed path, which needs namespaces |
+| Workflow outputs | The producers' outputs are the results. The client evaluates the terms, or for a URL a last task that reads only records | A task per output gathers the cohort, so an added sample would rerun every shard |
+| Paths in commands | The inputs are renamed in the sandbox, which is a constant directory | Symbolic links: a model that tested as a user got 0 lines from `mv FILE x; cat x`, and an archive of links from `tar` |
+| A call's `File` as a `String` in the workflow | A command or an output with that text fails | Staging the files behind every `String` would download a BAM for the name in its struct |
 
-miniwdl 1.13.1 rounds the quotient of two Floats down, strips only one line break in `read_string`, reads `010` as ten, and accepts
-`true` for an `Int` and unknown struct members in the inputs. We correct the first two and refuse the others.
+miniwdl 1.13.1 rounds the quotient of two Floats down, strips only one line break in `read_string`, parses numbers as Python does, and turns
+`None` into an empty String. We correct those. It also reads the literal `010` as ten, and accepts `prefix` of nested arrays, `true` for an `Int`
+and unknown struct members in the inputs. We refuse those. WARP's joint genotyping assigns an `Int?` to an `Int`, so WDL 1.0 gets miniwdl's lenient type check.
+
+## Sections that a call decides
+
+A **split task** evaluates the array or the condition, and writes one optional record per item. A shard requires its record, and so is skipped without it.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How a gather reads shards that may be skipped | `optional_inputs`. The split's record has the width, so a missing record below that width is a failure, and fails the gather | Each entry of `inputs` would skip the gather. `optional_inputs` alone would drop a failed shard silently |
+| A false condition | A skip | A task per call that only evaluates the condition needs the call's memory, image and input files |
+| A scatter over another's outputs | Its shards reuse the other's gates | A split would download the cohort's files to one worker, and limit the cohort to `--max-scatter` |
+| The files of an item | The producer stores each item as an output of its own. A split copies files only for an array that an expression builds | See below |
+| `memory` that depends on a call | A doubling list, and the launch script fails at once with too little | Refusing it: WARP computes it from a BAM's size. The price is that a real failure uses the remaining steps too |
+| An unknown width | Always `--max-scatter` | A first job that computes widths which depend on no sample was not built: it needs a client that stays |
+
+The first version stored every output as a directory, and each split copied its items. We had assumed that a hard link into `out/` costs nothing. But the
+worker packs a directory, unpacks it for its readers, and copies a file that has a second link. With two samples, the example's peak was 72 MB beside
+miniwdl's 30 MB. Now a `File` is a plain output unless it is delivered, and the runner removes the original.
+
+## Containers
+
+| Option | Result |
+|---|---|
+| The runner is the step's `wrapper`, and gets the command that starts the container | Chosen. The worker composed the two already, and only refused them |
+| The runner calls Apptainer itself | Repeats the image cache, the digests and the mounts, and the image is in no fingerprint |
+| The worker's Python, mounted in the image | Needs the image's C library, and its version would be read twice per attempt |
+| Three tasks per call | Stores and may transfer the whole working directory |
+
+The command's streams and exit code pass through FIFOs in the sandbox, so an image needs no `tee` or `cat`, and one rule for background processes holds
+with and without one. None of the rejected options was built.
+
+## URLs
+
+Python has no S3 client, and another one would repeat `--storage`. So `handoff storage` reads a sample sheet and writes `outputs.json`. A result is always
+at `TASK/OUTPUT`, so the file at the top of the URL is a second, plain write of the last task. That write has no fence and does not wait for the other exports.
+`run` repeats it from the task's result when the job has ended.
 
 ## The examples of the 1.1 specification
 
-We ran the 161 examples of the specification's 1.1 branch with `--local 1 --no-containers`. Files were compared by name.
+We ran the 161 examples of the specification's 1.1 branch (722b44e) with `--local 1 --no-containers` and the data of openwdl/wdl-tests. Files were compared by name.
 
 | Count | Outcome | Examples |
 |---|---|---|
-| 117 | Expected outputs | |
-| 25 | Expected failure | Some fail in miniwdl's parser or type checker before they reach the intended error, such as `test_prefix_fail`, `test_suffix_fail` and `test_as_map_fail` |
+| 120 | Expected outputs | |
+| 3 | Expected outputs only once `greetings.txt` ends with a line break, because they count its lines with `wc -l` | `other`, `test_hints_task`, `ex_paramter_meta_task` |
+| 20 | The expected error | |
+| 3 | Fail earlier, for a typing error in the example. With that corrected, they give the expected error | `test_prefix_fail`, `test_suffix_fail`, `test_as_map_fail` |
+| 5 | Fail as expected, but with the parser's general error. It accepts no literal with a radix | `invalid_hexadecimal_digit`, `invalid_binary_digit`, `invalid_octal_digit`, `malformed_numeric_prefix`, `incomplete_exponent` |
 | 7 | miniwdl does not load them | `numeric_literals`, `string_to_primitives`, and five with `Object` |
-| 1 | Refused | `multi_mount_points_task` |
-| 2 | Fail in `read_int` or `read_float`, which read only decimal numbers | `read_int_task`, `read_float_task` |
-| 2 | Succeed but must fail: a leading zero is read as decimal | `read_int_legacy_octal_task`, `read_float_legacy_octal_task` |
-| 1 | Succeeds but must fail: its `write_json` is unused, and so never evaluated | `write_json_fail` |
-| 3 | Count 2 lines instead of 3 in a data file without a final line break | `other`, `test_hints_task`, `ex_paramter_meta_task` |
+| 1 | Refused, because `disks` has mount points | `multi_mount_points_task` |
 | 2 | Need their image or a GPU | `runtime_container_task`, `test_gpu_task` |
-| 1 | Not run, because it names a URL | `test_containers` |
 
-## Measurements
+## Published pipelines
 
-Single runs on a busy machine: `validate` of 200,001 calls took 46 s, including `handoff validate`. Importing miniwdl takes 0.23 s,
-which every task pays.
+| Pipeline | Result |
+|---|---|
+| WARP (4ace722), whole genome and exome | `validate` passes with the plumbing inputs, with 333 and 327 tasks. Each `gs://` URL was replaced by a local stub file |
+| The two DRAGEN modes of the whole genome | Refused, because a `cpu` depends on a file's size, until the inputs file overrides it |
+| WARP, joint genotyping | `validate` passes with all six plumbing inputs, with 410 to 10,710 tasks. Its HTTPS import was changed to a copy on a loopback HTTP server |
+| biowdl's BamMetrics | Its three test inputs run, with Debian's Picard behind a script named `picard`, and `--no-containers` |
 
-## Open
+No WARP pipeline was run, and no image came from a public registry.
 
-- Containers: `Requirements.image` has the image, and `_run_command` is the one place that starts the command.
-- Scatters that a task sizes: `_expand_section` refuses them. Unrolled to a maximum, each shard would get a condition, as under an `if`.
-  Optional outputs would then replace the tasks that only evaluate a false condition.
-- `size` of a call's output transfers the file, and a consumer of one item of an `Array[File]` output gets all of them.
+## Speed
+
+The figures are in [the manual](../docs/wdl.md#performance). Before these changes, on the same machine and alternating, 200,001 calls took 61 to 64 s and one call 161 to 173 ms.
+The changes of each row were measured only together.
+
+| Goal | Changes |
+|---|---|
+| Compile time | The garbage collector is off. Requirements that need no declaration are computed once per task, an expression with the operands of the previous shard is not evaluated again, and syntax trees are encoded once |
+| Cost of a call | `bootstrap.py` imports only miniwdl's evaluator, without the parser, asyncio, logging or `regex`. The runner's modules avoid `dataclasses`, `pathlib` and `subprocess` |
+
+A call still starts an interpreter. Compiling simple calls to Bash would avoid that, but the rendering of commands and the rules for outputs would then exist twice.
+
+The example's peak disk use is no lower than miniwdl's. We have not measured why, nor a cohort that exceeds the disks.

@@ -199,6 +199,41 @@ def test_refusal_keeps_outputs_and_siblings_share_a_directory(tmp_path):
     assert "call t: declaration text: None is not of type String" in error
 
 
+def test_inputs_are_ordinary_files(tmp_path):
+    # The worker copies small inputs, and shares large ones.
+    (tmp_path / "large").write_bytes(b"a" * 2_000_000)
+    (tmp_path / "sheet").write_bytes("\ufeffMüller\r\n".encode())
+    text = """version 1.1
+        task t {
+          input { File moved  File kept  String name }
+          command <<< stat -c %s ~{moved}; mv ~{moved} x; echo ~{name} >> x; cp -a ~{kept} y; cat y | wc -c >>>
+          output { Array[Int] sizes = read_lines(stdout())  File out = "x"  File same = kept }
+        }
+        workflow main {
+          call t { input: moved = "large", kept = "sheet", name = read_lines("sheet")[0] }
+          call t as u { input: moved = t.out, kept = "large", name = "" }
+          call t as v { input: moved = u.same, kept = t.out, name = "" }
+          output { Array[Array[Int]] sizes = [t.sizes, u.sizes, v.sizes] }
+        }"""
+    expected_sizes = [[2_000_000, 12], [2_000_008, 2_000_000], [2_000_000, 2_000_008]]
+    assert run_workflow(tmp_path, text) == {"main.sizes": expected_sizes}
+
+
+@pytest.mark.parametrize(
+    "use", ['call echo as e { input: text = sub(echo.out, "txt$", "") }', "output { String s = echo.out }"]
+)
+def test_file_as_string_fails(tmp_path, use):
+    error = run_workflow(tmp_path, f"version 1.1 {ECHO_TASK} workflow main {{ call echo {use} }}", exit_code=1)
+    assert "the workflow has turned the File /handoff-call/main.echo/out." in error
+
+
+def test_duplicate_input_is_refused(tmp_path):
+    (tmp_path / "main.wdl").write_text(f"version 1.1 {ECHO_TASK}")
+    (tmp_path / "inputs.json").write_text('{"echo.text": "a", "echo.text": "b"}')
+    error = run_wdl(tmp_path, "validate", "main.wdl", "--inputs", "inputs.json", exit_code=2).stderr
+    assert "key='echo.text' occurs 2 times" in error
+
+
 def test_validate_without_inputs_lists_images(tmp_path):
     (tmp_path / "main.wdl").write_text(
         'version 1.1\ntask t { input { Int n } command <<< >>> runtime { docker: "./image" } }\nworkflow w { call t }'
@@ -237,6 +272,7 @@ def test_missing_required_output_fails_call(tmp_path):
             {},
             "count=20000000",
         ),
+        ("", "", {"main.t.runtime.memroy": "1 GB"}, "'main.t.runtime.memroy' is not an input of main"),
         ("Int mode = 0644", "", {}, "main.wdl:2: an Int literal with a leading zero"),
         ("", "", {"main.echo.txet": "a"}, "'main.echo.txet' is not an input of main"),
     ],

@@ -16,7 +16,7 @@ task copy {
     [ "$(cat ~{part})" != '~{bad}' ] || exit 7
     [ -z '~{index}' ] || [ -e ~{part}.idx ] || exit 8
     cp ~{part} out
-    grep -Rxl '[0-9]' ../in | wc -l
+    grep -Rxl '[0-9]' ../in ../inputs | wc -l
   >>>
   output { File out = "out"  Int staged_count = read_int(stdout()) }
 }

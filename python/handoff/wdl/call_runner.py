@@ -9,7 +9,7 @@ from typing import Any
 from WDL import Env, Type, Value
 
 from handoff.wdl.command import run_command
-from handoff.wdl.library import FileAccess, Library, parse_size
+from handoff.wdl.library import CALL_FILE_PREFIX, FileAccess, Library, check_text, parse_size
 from handoff.wdl.messages import (
     RECORD_OUTPUT,
     CallAction,
@@ -109,7 +109,7 @@ class CallRunner:
             memory_bytes = None if memory is None else parse_size(memory) + RUNNER_MEMORY_BYTES
         with describe_errors("command"):
             text = self._definition.command.eval(self._environment, self._library).value
-            self._check_exit(run_command(text, launch_arguments, memory_bytes))
+            self._check_exit(run_command(check_text(text), launch_arguments, memory_bytes))
             if self._sandbox.has_container:
                 self._translate_links()
         record = Record({}, [])
@@ -171,7 +171,7 @@ class CallRunner:
 
     def _get_stable_value(self, visible_path: str) -> str:
         """The value names no sandbox, so it is the same in every attempt."""
-        return f"/handoff-call/{self._task_name}/{self._get_relative_path(visible_path)}"
+        return f"{CALL_FILE_PREFIX}{self._task_name}/{self._get_relative_path(visible_path)}"
 
     def _store_files(self, name: str, value: Value.Base, record: Record) -> None:
         """Records the Files of `value`, and writes the task's output `name` if it has one. That may be empty."""

@@ -37,7 +37,7 @@ def _open_fifo(name: str, flags: int) -> int:
 
 def _write_file(path: str, text: str) -> None:
     with open(path, "wb") as stream:
-        stream.write(os.fsencode(text))
+        stream.write(text.encode(errors="surrogateescape"))
 
 
 def _make_launch_error(wait_status: int) -> WorkflowError:

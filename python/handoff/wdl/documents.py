@@ -6,6 +6,7 @@ import json
 import os
 import re
 import urllib.parse
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,18 @@ from handoff.wdl.terms import WorkflowError, list_paths
 
 # What follows the name of a call in a key of the inputs file that overrides an attribute.
 RUNTIME_PREFIX = "runtime."
+_RUNTIME_ATTRIBUTES = [
+    "container",
+    "docker",
+    "cpu",
+    "memory",
+    "gpu",
+    "disks",
+    "maxRetries",
+    "returnCodes",
+    "continueOnReturnCode",
+    "failOnStderr",
+]
 _LOAD_ERRORS = (
     Error.SyntaxError,
     Error.ImportError,
@@ -139,22 +152,29 @@ def _check_input_value(value: Value.Base) -> None:
         _check_input_value(child)
 
 
+def _make_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
+    for key, count in Counter(key for key, _ in members).items():
+        if count > 1 and not key.startswith("#"):
+            raise ValueError(f"key={key!r} occurs {count} times")
+    return dict(members)
+
+
 def load_inputs(path: str | None, target: Tree.Workflow | Tree.Task) -> dict[str, Value.Base]:
     """Returns the values by name, without the name of `target`. Relative paths start at the current directory."""
     try:
-        entries = json.loads(Path(path).read_bytes()) if path else {}
+        entries = json.loads(Path(path).read_bytes(), object_pairs_hook=_make_object) if path else {}
     except ValueError as error:
         raise WorkflowError(f"{path}: {error}") from error
     if not isinstance(entries, dict):
         raise WorkflowError(f"{path}: expected a JSON object")
     declarations = {f"{target.name}.{binding.name}": binding.value for binding in target.available_inputs}
-    call_names = {name for name, _ in list_calls(target.name, target)}
+    tasks = dict(list_calls(target.name, target))
     values = {}
     for key, data in entries.items():
         if key.startswith("#"):
             continue
         call_name, _, attribute = key.rpartition(f".{RUNTIME_PREFIX}")
-        if call_name in call_names and attribute.isidentifier():
+        if call_name in tasks and attribute in (*_RUNTIME_ATTRIBUTES, *tasks[call_name].runtime):
             values[key.partition(".")[2]] = Value.from_json(Type.Any(), data)
             continue
         if key not in declarations or key.endswith("._runtime"):

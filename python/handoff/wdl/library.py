@@ -13,12 +13,24 @@ from typing import IO, Any
 
 from WDL import Expr, StdLib, Type, Value
 
+# Outside a task, the value of a File that a call has written starts with this.
+CALL_FILE_PREFIX = "/handoff-call/"
 _UNIT_SIZES = {"B": 1} | {
     f"{prefix}{infix}{suffix}": base**exponent
     for exponent, prefix in enumerate("KMGT", 1)
     for infix, base in (("", 1000), ("i", 1024))
     for suffix in ("", "B")
 }
+
+
+def check_text(text: str) -> str:
+    """Raises if `text` has the value of a call's File, which is no path, and is replaced only while it is a File."""
+    if CALL_FILE_PREFIX in text:
+        value = re.split(r"[\s\"']", text[text.index(CALL_FILE_PREFIX) :], maxsplit=1)[0]
+        raise ValueError(
+            f"the workflow has turned the File {value} into a String, which names no file; pass it as a File"
+        )
+    return text
 
 
 def _get_unit_size(unit: str) -> int:
@@ -171,7 +183,16 @@ class Library(StdLib.TaskOutputs):
     def _read_string(self, file: Value.File) -> Value.String:
         """Strips every trailing line break, where miniwdl strips one."""
         with open(self._devirtualize_filename(file.value), "rb") as stream:
-            return Value.String(stream.read().decode().rstrip("\r\n"))
+            return Value.String(stream.read().decode("utf-8-sig").rstrip("\r\n"))
+
+    def _read(self, parse: Callable[[str], Value.Base]) -> Callable[[Value.File], Value.Base]:
+        """miniwdl uses the encoding of the locale, and keeps the byte order mark that spreadsheets write."""
+
+        def read_value(file: Value.File) -> Value.Base:
+            with open(self._devirtualize_filename(file.value), encoding="utf-8-sig") as stream:
+                return parse(stream.read())
+
+        return read_value
 
     def _devirtualize_filename(self, filename: str) -> str:
         return self.files.get_readable_path(filename)
@@ -181,6 +202,7 @@ class Library(StdLib.TaskOutputs):
 
         def write_value(value: Value.Base) -> Value.File:
             serialize(value, buffer := io.BytesIO())
+            check_text(buffer.getvalue().decode())
             name = hashlib.sha256(buffer.getvalue()).hexdigest()[:32]
             os.makedirs(self.files.write_directory, exist_ok=True)
             with open(f"{self.files.write_directory}/{name}", "wb") as stream:

@@ -32,7 +32,8 @@ def is_within(path: str, directory: str) -> bool:
 class Sandbox(FileAccess):
     """Evaluates the terms of a request. This process has the sandbox at `root`, and the command at `visible_root`.
 
-    The command gets its input files as links under inputs/, with one directory for each original directory.
+    The command's input files are moved to inputs/, with one directory for each original directory. Symbolic links would
+    not do, because `mv`, `cp -a`, `tar` and `stat` act on the link.
     """
 
     def __init__(self, request: Request, has_container: bool) -> None:
@@ -43,7 +44,8 @@ class Sandbox(FileAccess):
         super().__init__(f"{self.root}/written")
         self._source_files, self._absolute_paths = request.source_files, request.absolute_paths
         self._file_outputs = set(request.file_outputs)
-        self._link_directories: dict[str, str] = {}
+        self._input_directories: dict[str, str] = {}
+        self._moved_paths: dict[str, str] = {}
         self._linked_paths: set[str] = set()
         self._library = Library(request.wdl_version, self)
 
@@ -61,7 +63,7 @@ class Sandbox(FileAccess):
         return value == self.get_written_value(os.path.basename(value))
 
     def get_readable_path(self, value: str) -> str:
-        return self.get_host_path(value) if self.is_written(value) else f"{self.root}/in/{self._find_input(value)}"
+        return self.get_host_path(value) if self.is_written(value) else f"{self.root}/{self._find_input(value)}"
 
     def get_size(self, value: str) -> int:
         size_bytes = self.records.find_size(value)
@@ -70,14 +72,15 @@ class Sandbox(FileAccess):
     def get_visible_path(self, value: str) -> str:
         if self.is_written(value):
             return value
-        next_directory = f"inputs/{len(self._link_directories)}"
+        next_directory = f"inputs/{len(self._input_directories)}"
         original_directory = os.path.normpath(os.path.dirname(self._absolute_paths.get(value, value)))
-        directory = self._link_directories.setdefault(original_directory, next_directory)
-        link = f"{directory}/{os.path.basename(value)}"
-        if not os.path.islink(link):
+        directory = self._input_directories.setdefault(original_directory, next_directory)
+        path = f"{directory}/{os.path.basename(value)}"
+        if not os.path.exists(path):
             os.makedirs(directory, exist_ok=True)
-            os.symlink(f"../../in/{self._find_input(value)}", link)
-        return f"{self.visible_root}/{link}"
+            os.rename(source := self._find_input(value), path)
+            self._moved_paths[source] = path
+        return f"{self.visible_root}/{path}"
 
     def store_file(self, source: str, target: str) -> None:
         """Makes the file `source` appear at `target` in out/."""
@@ -85,7 +88,9 @@ class Sandbox(FileAccess):
         if not os.path.lexists(target):
             os.makedirs(os.path.dirname(target), exist_ok=True)
             # The worker replaces a symbolic link with a copy. A hard link avoids that, but must not share an input.
-            if is_within(source, self.root) and not is_within(source, f"{self.root}/in"):
+            if is_within(source, self.root) and not any(
+                is_within(source, f"{self.root}/{name}") for name in ("in", "inputs")
+            ):
                 os.link(source, target)
                 self._linked_paths.add(source)
             else:
@@ -99,5 +104,5 @@ class Sandbox(FileAccess):
 
     def _find_input(self, value: str) -> str:
         if name := self._source_files.get(value) or self.records.find_path(value, self._file_outputs):
-            return name
+            return self._moved_paths.get(f"in/{name}", f"in/{name}")
         raise WorkflowError(f"path={value!r} is neither an input file of the workflow nor a File output of a call")

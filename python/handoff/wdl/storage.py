@@ -22,7 +22,8 @@ def make_absolute(path: str, directory: str = "") -> str:
 def check_source(path: str) -> str | None:
     """Returns the reason why `path` cannot be the value of a File, or None. The submit looks URLs up."""
     if not is_url(path):
-        return None if os.path.isfile(path) else f"path={path!r} is not an existing file"
+        reason = "is a directory" if os.path.isdir(path) else "is not an existing file"
+        return None if os.path.isfile(path) else f"path={path!r} {reason}"
     if path.partition("://")[0] not in _SOURCE_SCHEMES:
         return f"url={path!r} has none of the supported schemes {', '.join(_SOURCE_SCHEMES)}"
     return None
