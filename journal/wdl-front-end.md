@@ -93,6 +93,10 @@ The changes of each row were measured only together.
 | Compile time | The garbage collector is off. Requirements that need no declaration are computed once per task, an expression with the operands of the previous shard is not evaluated again, and syntax trees are encoded once |
 | Cost of a call | `bootstrap.py` imports only miniwdl's evaluator, without the parser, asyncio, logging or `regex`. The runner's modules avoid `dataclasses`, `pathlib` and `subprocess` |
 
+The goal of 50 ms more than a TOML task was missed by 7 to 9 ms. We found only afterwards that `PYTHONDONTWRITEBYTECODE` is set in our environment, so each task compiles the runner's
+modules. With their bytecode, as `pip` installs it, a call's CPU time on a busy machine fell from 83-89 ms to 70-76 ms (three alternating runs). The benchmark now caches
+bytecode, and has not been repeated on a quiet machine.
+
 A call still starts an interpreter. Compiling simple calls to Bash would avoid that, but the rendering of commands and the rules for outputs would then exist twice.
 
 The example's peak disk use is no lower than miniwdl's. We have not measured why, nor a cohort that exceeds the disks.
