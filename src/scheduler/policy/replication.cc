@@ -41,8 +41,14 @@ void Replicator::review_task(JobState& job, TaskIndex task) {
   state_.commands.count_lookups(1 + job.job.graph->get_output_count(task) / 2);
   if (!choice.has_needed_output) return;
   OutputRisk& risk = job.risks[task];
+  // On a busy link, a copy with its producer's priority waits behind the inputs of all earlier tasks. From this
+  // OutputRisk::value on, it goes before them.
+  constexpr double kMinUrgentValue = 100;
+  constexpr Priority kUrgentOffset = -kPrefetchOffset;
+  const Priority priority =
+      risk.value > kMinUrgentValue ? kUrgentOffset + job.job.get_rank(task) : job.model.get_priority(task);
   for (const auto& [object, target] : choice.copies) {
-    request_fetch(state_, job.job, object, target, job.model.get_priority(task), kNone);
+    request_fetch(state_, job.job, object, target, priority, kNone);
     requested_targets_[job.job.get_key(object)] = target;
   }
   for (const ObjectIndex object : choice.stranded_objects)
