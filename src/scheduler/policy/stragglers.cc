@@ -42,6 +42,18 @@ std::optional<double> Stragglers::find_exceeded_estimate(const JobState& job, Ta
   return elapsed_seconds < factor * seconds ? std::nullopt : std::optional(seconds);
 }
 
+bool Stragglers::is_at_risk(const JobState& job, TaskIndex task, WorkerIndex worker, double elapsed_seconds) const {
+  constexpr double kMinHazard = 0.03;
+  // A backup keeps its slots when other tasks become ready, so it needs a cluster that has slots to spare.
+  constexpr double kMinIdleShare = 0.25;
+  if (!job.job.graph->get_settings(task).speculate ||
+      static_cast<double>(state_.idle_workers.size()) < kMinIdleShare * state_.usable_worker_count)
+    return false;
+  const double slowdown = state_.cluster.get_slowdown(worker);
+  const double remaining_seconds = slowdown * job.model.estimate_remaining_seconds(task, elapsed_seconds / slowdown);
+  return remaining_seconds * state_.risk.get_loss_rate({&worker, 1}) >= kMinHazard;
+}
+
 void Stragglers::handle_tick() {
   constexpr size_t kMaxReviewCount = 32;
   continue_scan();
@@ -86,13 +98,14 @@ void Stragglers::continue_scan() {
       const std::optional<double> seconds = find_exceeded_estimate(job, get_index(key), elapsed_seconds);
       const TaskRow& row = job.job.get_row(get_index(key));
       if (row.worker != worker.index) continue;
-      if (!seconds) {
+      if (!seconds && !is_at_risk(job, get_index(key), worker.index, elapsed_seconds)) {
         stragglers_.erase(key);  // Later samples may have raised its estimate.
         continue;
       }
       Straggler& straggler = stragglers_[key];
       if (straggler.attempt != row.get_attempt()) straggler = {.attempt = row.get_attempt()};
-      straggler.expected_seconds = *seconds;
+      straggler.is_late = seconds.has_value();
+      straggler.expected_seconds = seconds.value_or(job.model.get_run_seconds(get_index(key)));
     }
   }
 }
@@ -116,7 +129,10 @@ WorkerIndex Stragglers::choose_worker(Key key, const Straggler& straggler) {
   const TaskIndex task = get_index(key);
   const Demand demand = job.get_demand(task);
   const double elapsed_seconds = get_elapsed_seconds(*find_attempt(key, straggler));
-  const auto is_straggler = [&](Key other_key) { return stragglers_.contains(other_key); };
+  const auto is_straggler = [&](Key other_key) {
+    const auto other = stragglers_.find(other_key);
+    return other != stragglers_.end() && other->second.is_late;
+  };
   std::optional<std::tuple<bool, bool, double, WorkerIndex>> best;
   const auto consider_worker = [&](WorkerIndex index) {
     const WorkerEntry& worker = state_.core.get_worker(index);
@@ -126,7 +142,8 @@ WorkerIndex Stragglers::choose_worker(Key key, const Straggler& straggler) {
       return;
     // A worker that would take longer than the straggler has taken so far is no remedy yet.
     const double run_seconds = straggler.expected_seconds * state_.cluster.get_slowdown(index);
-    if (run_seconds > std::min(elapsed_seconds, state_.get_lifetime_seconds(index))) return;
+    if ((straggler.is_late && run_seconds > elapsed_seconds) || run_seconds > state_.get_lifetime_seconds(index))
+      return;
     state_.commands.count_lookups(job.get_inputs(task).size() + worker.attempts.size());
     const auto absent_bytes = static_cast<double>(count_absent_bytes(job, task, worker));
     if (absent_bytes + static_cast<double>(get_reservation_bytes(job, task, worker)) > get_usable_bytes(state_, worker))
@@ -199,7 +216,7 @@ void Stragglers::describe_stragglers(const Job& job, pb::JobStatus* status) cons
   std::vector<std::pair<double, Key>> excesses;  // The seconds are negated.
   for (auto entry = stragglers_.lower_bound(job.get_key(0));
        entry != stragglers_.end() && get_job_id(entry->first) == job.get_id(); ++entry) {
-    if (const Attempt* attempt = find_attempt(entry->first, entry->second))
+    if (const Attempt* attempt = find_attempt(entry->first, entry->second); attempt != nullptr && entry->second.is_late)
       excesses.emplace_back(entry->second.expected_seconds - get_elapsed_seconds(*attempt), entry->first);
   }
   status->set_straggler_count(excesses.size());

@@ -1,5 +1,5 @@
-// Finds the attempts that run far beyond their estimates, and gives those with `speculate` a backup on an idle slot.
-// See "Backup attempts" in docs/scheduler-core.md.
+// Finds the attempts that run far beyond their estimates or may lose their workers before they end, and gives those
+// with `speculate` a backup on an idle slot. See "Backup attempts" in docs/scheduler-core.md.
 #pragma once
 
 #include "scheduler/policy/state.h"
@@ -21,6 +21,7 @@ class Stragglers {
   struct Straggler {
     uint32_t attempt = 0;
     double expected_seconds = 0;
+    bool is_late = false;        // Otherwise it is listed because its worker may be lost before it ends.
     WorkerIndex target = kNone;  // It has been asked to download the inputs.
     TimeUs next_target_at = 0;   // No other worker is asked before this.
     // Those that have had a backup of this attempt.
@@ -31,6 +32,8 @@ class Stragglers {
   double get_longest_mean_seconds(const Job& job);
   // Returns the run time of `task` on a typical worker if an attempt is a straggler after `elapsed_seconds`.
   std::optional<double> find_exceeded_estimate(const JobState& job, TaskIndex task, double elapsed_seconds);
+  // Whether an attempt with `speculate` should have a backup in case its worker is lost.
+  bool is_at_risk(const JobState& job, TaskIndex task, WorkerIndex worker, double elapsed_seconds) const;
   // Looks at the attempts of the next workers.
   void continue_scan();
   // Returns null if the attempt of `straggler` has ended.

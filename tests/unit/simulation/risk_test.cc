@@ -116,24 +116,28 @@ TEST(RiskTest, ValuableOutputsSurviveBurstsOfTwoOnceOneWasSeen) {
   EXPECT_EQ(run_job(make_gather_job(48), scenario).job_statuses.at(0).rerun_count(), 0);
 }
 
-// A copy pays only for a wait of over a minute, and the loss comes before the outputs have waited that long.
+// A copy pays only for a wait of several minutes, and the loss comes before any output has waited that long. The first
+// of the lost worker's seven tasks commits before the job has a forecast.
 TEST(RiskTest, OutputsWhoseConsumerStartsLateAreCopiedAtOnce) {
+  Scenario scenario = {.faults = {{150 * kSecond, FaultKind::kEmptyDisk, 0, 20 * kSecond}}};
+  scenario.workers.resize(4);
+  scenario.workers.push_back(make_last_worker(1100 * kSecond));
+  EXPECT_LE(run_job(make_gather_job(200, 1, 20'000'000), scenario).job_statuses.at(0).rerun_count(), 1);
+}
+
+// The first loss shows a high rate. The second ends the long task's first attempt after most of its run time.
+TEST(RiskTest, LongTaskWithSpeculateSurvivesTheLossOfItsWorker) {
   std::string text;
-  std::string inputs;
-  for (int index = 0; index < 4; ++index) {
-    text += make_task(fmt::format("map-{}", index), 100, R"("step-1/o0")", 1, 20'000'000);
-    inputs += list_outputs(fmt::format("map-{}", index), 1);
-  }
-  std::string previous;
-  for (int index = 0; index < 30; ++index) {
-    text += make_task(fmt::format("step-{}", index), 100, previous);
-    previous = fmt::format(R"("step-{}/o0")", index);
-  }
-  text += make_task("last", 1, inputs + previous);
-  for (uint32_t lost_index = 0; lost_index < 5; ++lost_index) {
-    Scenario scenario = {.faults = {{350 * kSecond, FaultKind::kEmptyDisk, lost_index, 20 * kSecond}}};
-    scenario.workers.resize(5);
-    EXPECT_EQ(run_job(text, scenario).job_statuses.at(0).rerun_count(), 0) << "lost_index=" << lost_index;
+  for (const auto& [name, inputs] : {std::pair("first", ""), {"second", R"("first/o0")"}})
+    text += R"({"speculate":true,)" + make_task(name, 1000, inputs).substr(1);
+  for (uint32_t lost_index = 0; lost_index < 3; ++lost_index) {
+    Scenario scenario = {.faults = {{2 * kSecond, FaultKind::kEmptyDisk, 2, 20 * kSecond},
+                                    {1800 * kSecond, FaultKind::kEmptyDisk, lost_index, 20 * kSecond}}};
+    scenario.workers.resize(3);
+    scenario.status_interval_us = 600 * kSecond;
+    const SimulationResult result = run_job(text, scenario);
+    EXPECT_LT(result.makespan_us, 2100 * kSecond) << "lost_index=" << lost_index;
+    for (const pb::JobStatus& status : result.sampled_statuses) EXPECT_EQ(status.straggler_count(), 0);
   }
 }
 
