@@ -35,15 +35,18 @@ void RiskModel::advance_time(double seconds, double campaign_seconds) {
   constexpr double kMinRate = 0.005 / 3600;
   constexpr double kMinCampaignHazard = 0.02;
   constexpr double kMinCampaignSeconds = 60;
-  // A provider may take ephemeral workers back, and users state zones because those fail.
+  // A provider may take ephemeral workers back.
   constexpr double kEphemeralFactor = 8;
-  constexpr double kZoneFactor = 4;
+  // Users state zones because those fail. The longer a campaign is, the smaller is the share of it that such a loss
+  // repeats, so this hazard has no minimum rate.
+  constexpr double kZoneCampaignHazard = 0.08;
   // The priors of the probability that a second worker is lost with a first.
   constexpr double kPersistentBurstShare = 0.002;
   constexpr double kEphemeralBurstShare = 0.03;
   const LossHistory& history = core_.get_loss_history();
-  const double min_rate = std::max(kMinRate, kMinCampaignHazard / std::max(campaign_seconds, kMinCampaignSeconds));
-  zone_loss_rate_ = has_zones_ ? kZoneFactor * min_rate : 0;
+  campaign_seconds = std::max(campaign_seconds, kMinCampaignSeconds);
+  const double min_rate = std::max(kMinRate, kMinCampaignHazard / campaign_seconds);
+  zone_loss_rate_ = has_zones_ ? kZoneCampaignHazard / campaign_seconds : 0;
   loss_rates_ = {std::max(min_rate + zone_loss_rate_, history.get_loss_rate(/*is_ephemeral=*/false)),
                  std::max(kEphemeralFactor * min_rate + zone_loss_rate_, history.get_loss_rate(/*is_ephemeral=*/true))};
   max_loss_rate_ = std::max({min_rate, has_workers_[0] ? loss_rates_[0] : 0, has_workers_[1] ? loss_rates_[1] : 0});

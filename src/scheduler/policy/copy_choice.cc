@@ -27,6 +27,13 @@ double get_copy_seconds(const PolicyState& state, const Job& job, ObjectIndex ob
          kOverheadSeconds;
 }
 
+// Returns the price of a copy in another zone over that of one within a zone.
+double get_cross_zone_price_factor(const PolicyState& state) {
+  // Providers bill the bytes between their zones. journal/risk-tuning.md has the results of other factors.
+  constexpr double kBillingFactor = 2;
+  return state.zones.get_cross_zone_factor() * (state.zones.has_stated_zones() ? kBillingFactor : 1);
+}
+
 // Returns the time that a worker would spend on rerunning `task` and the ancestors whose outputs are gone by then.
 double estimate_recompute_seconds(const PolicyState& state, const JobState& job, TaskIndex task) {
   const double cpu_seconds = job.job.get_row(task).run_time_ms / 1e3 * job.job.graph->get_settings(task).cpus;
@@ -264,7 +271,7 @@ class CopyChooser {
         const bool is_in_zone = std::ranges::any_of(
             output.holders, [&](WorkerIndex holder) { return state_.zones.get_time_factor(holder, index) == 1; });
         const Target target = {index, stake * (rate - state_.risk.get_loss_rate(holders)),
-                               price_seconds * (is_in_zone ? 1 : state_.zones.get_cross_zone_factor())};
+                               price_seconds * (is_in_zone ? 1 : get_cross_zone_price_factor(state_))};
         const bool is_slow = 2 * state_.cluster.get_link_rate(index) < state_.cluster.get_typical_link_rate();
         const std::tuple order(target.gain_seconds - target.price_seconds, &index == candidates.data(), !is_slow,
                                std::floor(2 * free_share));
@@ -287,9 +294,12 @@ class CopyChooser {
         (!is_required && state_.core.get_options().replication == ReplicationPolicy::kNone))
       return;
     const Level& level = levels_[output.machine_count];
-    // A small output pays for itself if its share of the rerun does.
-    const double price_seconds = std::min(level.copy_seconds, get_copy_seconds(state_, job_.job, output.object) *
-                                                                  static_cast<double>(level.output_count));
+    // A copy of one output alone helps only once the others have been read. So it goes ahead of theirs only if the
+    // output is this many times smaller than their mean.
+    constexpr double kMinSizeRatio = 16;
+    const double own_seconds = get_copy_seconds(state_, job_.job, output.object);
+    const double price_seconds =
+        std::min(level.copy_seconds, kMinSizeRatio * own_seconds * static_cast<double>(level.output_count));
     const double rate = state_.risk.get_loss_rate(output.holders);
     const double exposure_seconds =
         estimate_exposure_seconds(state_, job_, job_.job.graph->get_consumers(output.object), age_seconds_);
