@@ -50,6 +50,7 @@ void RiskModel::advance_time(double seconds, double campaign_seconds) {
   loss_rates_ = {std::max(min_rate + zone_loss_rate_, history.get_loss_rate(/*is_ephemeral=*/false)),
                  std::max(kEphemeralFactor * min_rate + zone_loss_rate_, history.get_loss_rate(/*is_ephemeral=*/true))};
   max_loss_rate_ = std::max({min_rate, has_workers_[0] ? loss_rates_[0] : 0, has_workers_[1] ? loss_rates_[1] : 0});
+  rate_over_prior_ = max_loss_rate_ / min_rate;
   burst_share_ = history.get_burst_share(has_workers_[1] ? kEphemeralBurstShare : kPersistentBurstShare);
   cumulative_hazard_ += seconds * max_loss_rate_;
 }

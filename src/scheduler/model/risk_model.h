@@ -18,7 +18,9 @@ class RiskModel {
 
   // The rate per second at which a worker of the less reliable kind is lost.
   double get_max_loss_rate() const { return max_loss_rate_; }
-  // The integral of that rate over time.
+  // That rate over the one that is assumed without any history. It is at least 1.
+  double get_rate_over_prior() const { return rate_over_prior_; }
+  // The integral of get_max_loss_rate over time.
   double get_cumulative_hazard() const { return cumulative_hazard_; }
   double get_burst_share() const { return burst_share_; }
   // The rate per second at which all `holders` are lost before a copy can be replaced. Requires a holder.
@@ -53,6 +55,7 @@ class RiskModel {
   const ZoneModel& zones_;
   std::array<double, 2> loss_rates_ = {};  // By is_ephemeral.
   double max_loss_rate_ = 0;
+  double rate_over_prior_ = 1;
   double zone_loss_rate_ = 0;
   double burst_share_ = 0;
   double cumulative_hazard_ = 0;

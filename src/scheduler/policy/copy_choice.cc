@@ -60,9 +60,10 @@ double estimate_recompute_seconds(const PolicyState& state, const JobState& job,
 // Updates what the risk of the task's outputs derives from `copy_seconds`, the price of one copy of each needed one.
 void set_value(const PolicyState& state, OutputRisk& risk, double copy_seconds) {
   // A copy is worth scarce disk space if the loss of the worker with the first copy would cost this many times more.
+  // The more often workers are lost, the less it need cost.
   constexpr double kMinKeptValue = 500;
-  double value = risk.recompute_seconds / copy_seconds;
-  risk.value = static_cast<float>(value);
+  risk.value = static_cast<float>(risk.recompute_seconds / copy_seconds);
+  double value = risk.value * state.risk.get_rate_over_prior();
   for (risk.kept_copy_count = 1; value > kMinKeptValue && risk.kept_copy_count < kMaxCopyCount; ++risk.kept_copy_count)
     value *= state.risk.get_burst_share();
 }
