@@ -6,6 +6,9 @@
 - **Fix:** While another job holds space, a job with such tasks and without a store keeps its order, as a job with hints already did.
 - **Test:** `StalledOrderTest.JobWithoutHintsStartsNoNeverTaskAheadWhileAnotherJobHoldsSpace`.
 
-**This is not the cause of `simulated_never_output_blocks_job_that_fits`.** In that seed and in 3841 of `--minimal-disks`, admission itself accepts the `never` task
-that overtakes, shortly after a worker has lost its disk. The likely reason is that the pool still counts the lost disk beside its replacement. That is an inference
-from the times of the faults. A fix would admit such a task only if the earlier ones fit after the loss of any disk, which was not built.
+**A second cause** showed in seeds 3841, 83000597 and 83000701 of `--minimal-disks`. After a worker had returned with an empty disk, the pool counted its disk twice
+until the old identity was declared lost. Admission then let a `never` task overtake, and the two real disks could not hold its outputs beside the first task.
+The pool now counts one disk per address. Test: `StalledOrderTest.DiskOfAReplacedWorkerAdmitsNoNeverTask`.
+
+**`simulated_never_output_blocks_job_that_fits` still fails.** Admission accepts its `never` task 0.1 s after a worker's power loss, probably while the scheduler still counts on that disk.
+A fix would admit such a task only if the earlier ones fit after the loss of any disk, which was not built.

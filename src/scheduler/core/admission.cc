@@ -125,11 +125,14 @@ void measure_pool(State& state) {
   uint64_t largest_bytes = 0;
   uint64_t largest_limit_bytes = 0;
   int64_t worker_count = 0;
-  for (const WorkerIndex index : state.live_workers) {
+  absl::flat_hash_set<std::string_view> addresses;
+  for (const WorkerIndex index : state.live_workers | std::views::reverse) {
     const WorkerEntry& worker = state.get_worker(index);
     if (!worker.keeps_replicas()) continue;
     const uint64_t disk_bytes = std::min(worker.capacity_bytes, kMaxDiskBytes);
-    packed_bytes += disk_bytes - std::min(disk_bytes, admission.max_output_bytes);
+    // A worker that has replaced another has its address, and the other may not be declared lost yet.
+    if (addresses.insert(worker.data_address).second)
+      packed_bytes += disk_bytes - std::min(disk_bytes, admission.max_output_bytes);
     largest_bytes = std::max(largest_bytes, disk_bytes);
     largest_limit_bytes = std::max(largest_limit_bytes, std::min(worker.configured_capacity_bytes, kMaxDiskBytes));
     ++worker_count;

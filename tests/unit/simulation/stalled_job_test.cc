@@ -88,6 +88,28 @@ TEST(StalledOrderTest, JobWithoutHintsStartsNoNeverTaskAheadWhileAnotherJobHolds
   EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
 }
 
+// `join` needs 93 MB on one disk, so `download` may precede it only in a pool of three disks.
+TEST(StalledOrderTest, DiskOfAReplacedWorkerAdmitsNoNeverTask) {
+  std::string text = R"({"name":"wait","outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","30000","o:1"]}
+{"name":"join","inputs":["a/o","b/o","c/o"],"outputs":["o"],"disk":1,"command":["task","join","o:1"]}
+{"name":"download","outputs":["o"],"disk":25000000,"rerun":"never","command":["task","download","o:25000000"]}
+{"name":"last","inputs":["join/o","download/o"],"disk":1,"command":["task","last"]}
+)";
+  for (const std::string_view name : {"a", "b", "c"}) {
+    text += fmt::format(
+        R"({{"name":"{0}","inputs":["wait/o"],"outputs":["o"],"disk":31000000,"command":["task","{0}","o:31000000"]}}
+)",
+        name);
+  }
+  const WorkerSettings worker = {.disk_limit_bytes = kWorker.disk_limit_bytes, .reports_exit = false};
+  const SimulationResult result = run_simulation({.workers = {worker, worker},
+                                                  .jobs = {compile_job(text)},
+                                                  .faults = {{4 * kSecond, FaultKind::kEmptyDisk, 0, kMillisecond}},
+                                                  .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+}
+
 // The task without a hint reserves the whole small disk of the only worker that can protect the input file.
 TEST(StalledCopyTest, InputFileWaitsForTheReservationOfAnotherJob) {
   JobScenario running_job = compile_job(
