@@ -30,10 +30,11 @@ within a script. The options were decided by those cases.
 | Every task on a worker that is root, which needs no user namespace | `sudo` works and `docker run -v $PWD:/data` does not. Workers under Slurm would never have the path |
 | The same, with the real path in `$PWD`, which Bash keeps because the inode is the same | `realpath` and Python's `os.getcwd` still give the daemon the constant path |
 | Every task on a worker without a Docker socket | A guess again, which misses `ssh`, `srun` and set-user-ID programs |
-| **The step's key `constant_directory`** | Chosen. No default can both change the path and keep it |
+| Only a step with `constant_directory = true` | Built second (`f33f987a`). It breaks no script, but nobody learns of the key before a lost worker has rolled back a batch |
+| **Every attempt of a task that may have an overlay; `constant_directory = false` declines both** | Chosen. One predicate, that of 0.5.0's overlays, decides the namespace, and no attempt differs from another |
 
-Without the key, a rerun of such a tool costs a rollback and gives no wrong result. With the path as the default, Docker would mount an empty directory, which can.
-For the same reason, a worker that cannot mount runs the task at its real path instead of failing it.
+No default can both change the path and keep it, so a script that hides `sudo` or Docker needs the key, and the changelog has that step. In 0.5.0 such a script already
+failed its first attempt whenever its inputs had an overlay. A worker that cannot mount runs the task at its real path, which costs a rollback at most.
 
 ## Cost
 

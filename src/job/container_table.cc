@@ -68,21 +68,13 @@ void ContainerTable::apply_default(GraphData* data) const {
     const bool has_default = step.container == 0 && step.kind == TemplateKind::kCommand;
     if (has_default) step.container = default_number_;
     if (step.container == kDisabledNumber) step.container = 0;
-    if (step.has_wrapper == 0) continue;
     // Most wrappers start a container of their own, which the default must not be nested in unnoticed.
-    if (has_default && step.container != 0) {
+    if (step.has_wrapper != 0 && has_default && step.container != 0) {
       reject_at(job_path_,
                 "{} has a \"wrapper\", and the job has a default \"container\"; set its own \"container\" to false, "
                 "or to the image that the wrapper starts",
                 quote_text(data->get_string(step.name)));
     }
-    // Each of these keys decides which mounts the command sees.
-    if (step.constant_directory == 0) continue;
-    reject_at(
-        job_path_,
-        "{} has both a \"wrapper\" and a \"constant_directory\"; move the wrapper into its \"command\", or set its "
-        "\"constant_directory\" to false",
-        quote_text(data->get_string(step.name)));
   }
 }
 

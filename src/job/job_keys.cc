@@ -324,7 +324,7 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"container", HANDOFF_KEY_PARSER(keys->command.container = parse_container(value, key))},
     {"keep_logs", HANDOFF_KEY_PARSER(keys->command.settings.keep_logs = parse_boolean(value, key))},
     {"copy_inputs", HANDOFF_KEY_PARSER(keys->command.settings.copy_inputs = parse_boolean(value, key))},
-    {"constant_directory", HANDOFF_KEY_PARSER(keys->command.settings.constant_directory = parse_boolean(value, key))},
+    {"constant_directory", HANDOFF_KEY_PARSER(keys->command.settings.keeps_real_path = !parse_boolean(value, key))},
     {"speculate",
      HANDOFF_KEY_PARSER(keys->command.settings.speculate = parse_boolean(value, key) ? 1 : kSpeculationDisabled)},
     {"max_concurrent", HANDOFF_KEY_PARSER(keys->max_concurrent = parse_integer(value, key, 0, INT32_MAX))},

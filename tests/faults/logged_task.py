@@ -119,8 +119,8 @@ def put_output(name: str, path: str) -> int:
 
 
 def list_job_entries(job_id: int) -> list[str]:
-    """Returns the entries of the worker's jobs/ directory, which is an ancestor of the working directory."""
-    worker_directory, separator, _ = os.getcwd().rpartition(f"/jobs/{job_id}/")
+    """Returns the entries of the worker's jobs/ directory, which is an ancestor of the sandbox."""
+    worker_directory, separator, _ = os.environ["HANDOFF_PUT_DIRECTORY"].rpartition(f"/jobs/{job_id}/")
     return os.listdir(f"{worker_directory}/jobs") if separator else []
 
 

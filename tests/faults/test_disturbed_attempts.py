@@ -229,7 +229,7 @@ def run_writers_with_failed_writeback(cluster, mounts, tmp_path, writers, inputs
     tasks = [{"name": "large", "command": "head -c 4M /dev/zero > out/x", "outputs": ["x"]}] if inputs else []
     for name, (line_count, path, last_command) in writers.items():
         command = (
-            f"mkdir -p $(dirname {path}); echo $PWD/{path} > {tmp_path}/{name}.path; "
+            f"mkdir -p $(dirname {path}); echo $HANDOFF_PUT_DIRECTORY/work/{path} > {tmp_path}/{name}.path; "
             f"{make_wait_command(tmp_path / 'write')}; seq {line_count} > {path}; touch {tmp_path}/{name}.written; "
             f"{make_wait_command(tmp_path / 'finish')}; {last_command}"
         )

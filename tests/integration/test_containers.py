@@ -75,7 +75,7 @@ def test_task_has_its_variables_paths_and_devices(cluster, start_worker, registr
         resources={"gpu": 1},
     )
     tasks += make_tasks({"own-path": 'echo "$PATH" > out/x'}, env={"PATH": "/bin:/task"})
-    tasks += make_tasks({"host": "[ ! -e /label ]; pwd > out/x"}, container=False, constant_directory=True)
+    tasks += make_tasks({"host": "[ ! -e /label ]; pwd > out/x"}, container=False)
     job = [{"container": registry.url + ":1", "external": {"db": str(database)}}, *tasks]
     cluster.run("run", cluster.write_job(job), "--results", results)
     outputs = read_tree(results)
@@ -181,7 +181,6 @@ def test_submit_refuses_a_missing_image(registry, image, tmp_path):
         ({"container": f"oras://{registry.authority}/tools"}, "takes docker:// or a path"),
         ({"container": "image/etc"}, f"cannot use container image/etc: {image}/etc is a directory without bin/sh"),
         ({"container": True}, '"container" must be'),
-        ({"constant_directory": True, "wrapper": "env"}, 'has both a "wrapper" and a "constant_directory"'),
     ]
     for keys, message in cases:
         (job := tmp_path / "job.jsonl").write_text(json.dumps({"name": "t", "command": "true", **keys}))

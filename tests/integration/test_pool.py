@@ -112,7 +112,7 @@ def test_task_that_outlasts_the_workers_fails(cluster, pool, tmp_path, holder):
     tasks.append({"hold_on_failure": 0} | ({"store": f"file://{tmp_path}/store"} if holder == "store" else {}))
     job_id = cluster.submit(tasks)
     message = cluster.run("wait", job_id, exit_code=1).stderr
-    assert re.search(r"task long failed: time limits have ended \d+ of .* run time of \d.* time limit of \d", message)
+    assert re.search(r"task long failed: time limits have ended \d+ of .* run time of \d.* have about \d", message)
     wait_until(lambda: not pool.list_live_runs(), "every worker has left")
 
 

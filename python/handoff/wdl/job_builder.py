@@ -146,8 +146,6 @@ class _JobBuilder:
             outputs=[RECORD_OUTPUT, *whole_types],
             optional_outputs=list(item_types) or None,
             results=self._list_results(context, list(file_outputs)),
-            # The command gets absolute paths, which many tools write into their outputs.
-            constant_directory=requirements.image is None,
             cpus=requirements.cpu_count,
             memory=requirements.memory_steps_bytes or None,
             resources={"gpu": 1} if requirements.needs_gpu else None,

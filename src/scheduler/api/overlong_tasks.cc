@@ -70,7 +70,8 @@ std::vector<OverlongTasks::Failure> OverlongTasks::find_tasks(const CoreView& co
     if (has_longer_worker(core, job.get_demand(get_index(key)))) continue;
     failures.push_back(
         {key, fmt::format("time limits have ended {} of its attempts, the longest after a run time of {}, and the "
-                          "workers of pool {} have a time limit of {}. Give them a longer limit, and run with --resume",
+                          "workers of pool {} have about {} for tasks. Give them a longer time limit, and run with "
+                          "--resume",
                           end_count, format_duration(core.get_interrupted_run_time(key)), pool_name,
                           format_duration(lifetime_us_))});
   }
