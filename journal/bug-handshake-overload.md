@@ -27,4 +27,4 @@ The listener's change was not measured without the emulator's. The emulator has 
 | The listener answers the newest first | It would have to accept without a bound, or evict unread peers for idle connections |
 | Close overdue connections without counting them | After a pause of the scheduler, every client would need a second attempt |
 
-To be cheaper, the process test has 30 outputs per task instead of 100, and cuts their `Hello` at 1,000 bytes instead of 2,000.
+With a sanitizer, the process test is cheaper: it has 30 outputs per task instead of 100, and cuts their `Hello` at 1,000 bytes instead of 2,000.
