@@ -28,3 +28,5 @@ The listener's change was not measured without the emulator's. The emulator has 
 | Close overdue connections without counting them | After a pause of the scheduler, every client would need a second attempt |
 
 With a sanitizer, the process test is cheaper: it has 30 outputs per task instead of 100, and cuts their `Hello` at 1,000 bytes instead of 2,000.
+
+The full workload also passed under TSan with both fixes, on two cores beside two busy loops, in 162 s.
