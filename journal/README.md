@@ -315,6 +315,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-redundancy-waived-for-job](bug-redundancy-waived-for-job.md) | After `disks_full`, a whole job kept one copy (K1) |
 | [bug-refused-thread-aborts](bug-refused-thread-aborts.md) | The programs aborted if they could not start a thread |
 | [bug-rejected-secret-is-retried](bug-rejected-secret-is-retried.md) | A worker kept retrying with a rejected secret |
+| [bug-relative-link-from-constant-directory](bug-relative-link-from-constant-directory.md) | A relative link from the constant directory missed its target |
 | [bug-reopened-log-repeats-never-task](bug-reopened-log-repeats-never-task.md) | A reopened log repeated a task with `rerun = "never"` |
 | [bug-reordered-members](bug-reordered-members.md) | Reordered addresses stopped a group |
 | [bug-repaired-disk-counts-as-failing](bug-repaired-disk-counts-as-failing.md) | A worker with a repaired disk still counted as no holder |

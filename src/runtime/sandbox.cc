@@ -163,7 +163,11 @@ ObjectId Sandbox::get_output_id(uint32_t index) const {
 }
 
 absl::StatusOr<std::string> Sandbox::resolve_path(const std::string& own_path) const {
-  if (task_namespace) return task_namespace->get_view().resolve_path(own_path);
+  if (task_namespace) {
+    // A relative link that leaves the sandbox has its target only from the path at which the task has created it.
+    const bool is_in_sandbox = own_path.starts_with(path + "/");
+    return task_namespace->get_view().resolve_path(is_in_sandbox ? get_task_path(own_path) : own_path);
+  }
   if (get_spec().has_container()) return resolve_container_path(get_spec(), path, own_path);
   return get_spec().has_wrapper() ? reject_container_links(*this, own_path) : reject_process_links(own_path);
 }
