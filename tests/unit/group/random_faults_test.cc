@@ -64,7 +64,13 @@ class RandomFaults {
     const std::vector<uint64_t>& longer_ids = is_first_longer ? first_ids : second_ids;
     const auto [end, longer_end] = std::ranges::mismatch(ids, longer_ids);
     const bool has_diverged = end != ids.end() && longer_end != longer_ids.end();
-    const bool has_single_survivor = ids.empty() + first_ids.empty() + second_ids.empty() >= 2;
+    // A survivor without records differs from a new member only by the number of its generation.
+    const auto has_generation = [&](size_t index) {
+      return simulation_.get_member(index).get_status().journal().generation() != 0;
+    };
+    const int empty_count = ids.empty() + first_ids.empty() + second_ids.empty();
+    const int joined_count = has_generation(*damaged_member_) + has_generation(first) + has_generation(second);
+    const bool has_single_survivor = empty_count == 2 || (empty_count == 3 && joined_count == 1);
     SIMULATION_EXPECT(has_diverged || has_single_survivor, "the members wait although one journal contains the others");
     simulation_.confirm_journal(is_first_longer ? first : second);
     ++confirmation_count_;
