@@ -131,7 +131,7 @@ and postpones every loss by the longest lease granted. A skip waits for all inpu
 
 ## What became of the second review's weaker checks
 
-A third model made these edits. Nobody else has reviewed them.
+A third model made these edits, and the [third review](#third-review-backup-attempts-and-large-jobs) has read them.
 
 | Check | Now |
 |---|---|
@@ -148,3 +148,49 @@ A third model made these edits. Nobody else has reviewed them.
 | The six tests with a store, and the deleted `simulated_*` scripts | Unchanged |
 
 The new seeds for these edits found [one hang](bug-never-task-overtakes-blocked-task.md).
+
+## Third review: backup attempts and large jobs
+
+A model that wrote none of the changes read the changed and deleted checks from `c6de5f77` to `e9fc144a`, and those of `f406cd59`, `36458f62`, `b6723b4a`,
+`c6de5f77` and `8c0c5eeb`. It ran no seeds of the scheduler's simulator and no sanitizer. Nobody else has reviewed its two edits, the fix below and the check of the group.
+
+### The second review's 15 weaker checks
+
+| State | Checks |
+|---|---|
+| Restored (6) | Both liveness bounds (`aa10652f`), the resume with a results URL (`5a809279`), and the workload of `cfbf600e`, temporary files and leases before a Welcome (`79193742`). The last has no tickets |
+| Partly restored (2) | `observe_space_wait` with two jobs, which gained the excuses below. The survivor without a record: `ae20ee05` asks for a confirmation unless it has stored nothing, and no script shows that rest |
+| Unchanged (7) | `observe_space_wait` with reruns, `DiskDemand`, the stored copy of a stale task, the six tests with a store, both rows of deleted `simulated_*` scripts, and the order of flushes |
+
+### Weaker
+
+| Commit | Check | What can pass | Judgement |
+|---|---|---|---|
+| `ae20ee05` | `has_single_survivor` in `random_faults_test.cc` | Any wait of three journals without records, even of three new members | **Restored**: exactly one of them must have a generation. CI's 40 seeds have no wait at all, so only `journal_comparison_test.cc` covers the rule there |
+| `79193742` | `observe_space_wait` | On minimal disks, a job waits without end if it has adopted a `never` task, or if a saving task has an attempt that neither failed nor committed. The latter includes a drained or dropped attempt | The promise after a loss covers a lost attempt. `describe_fit` must still show that the rest does not fit |
+| `79193742` | `check_store_order` | A needless spill while a worker has yet to join and a disk is over half full | Promise 6 covers only a stable cluster |
+| `7c245f2c` | `test_mass_restart.py` has 30 outputs per task instead of 100, and cuts at 1,000 bytes instead of 2,000 | A fault that only 100,000 replicas or the longer `Hello` show | The workload shrank in the commit that fixed its failure. The assertions are the same, and the listener's fix has a unit test |
+| `5890febd` | `test_number_with_leading_zero_fails_call` reads `-0x10` instead of `0` | A refusal of a plain `0` in that test | Minor |
+
+### Not weaker
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `acee6bab`, `9a4a7834`, `af5809a0` | A dropped attempt is exempt from the checks of single execution, memory and `is_partial` | Follows a rule. Only a task with `speculate` has one, and it must stop and never commit. Stricter for the other tasks, whose commit must be of the current attempt |
+| `aa10652f` | The liveness bounds | Stricter |
+| `5a809279`, `d396c4a4`, `16e6c869`, `4fefda82` | Two scripts of fixed bugs were deleted | Stricter. The first lost its exemption in a test, and the second has a unit test |
+| `dace1614` | A task that outlasts a pool's workers fails | Follows a rule. No process test has a worker with a longer limit finish such a task any more |
+| `f33f987a`, `4e1e171a`, `8a61eab3` | `constant_directory`, and a wrapper with a container | Follows a rule. Each deleted case has a test of the new one |
+| `79193742` | `test_disk_limit.py` stops the event loop only in `epoll_wait` | Equal |
+| `5890febd`, `1c4718e0`, `e9fc144a` | Three refusals of WDL became features, and staged files are counted by content | Follows a rule |
+| `6b66c7a9`, `8379642e`, `7c245f2c` | A snapshot's bytes and the CRAM files are compared, and the Slurm script of `c6de5f77` has a test | Stricter |
+| `8c0c5eeb`, `40810db4`, `b08faa94`, `8fc42fe7`, `cd6a08a4`, `6e854d12` | A limit, names, new tests' own jobs and new modes | Equal |
+| `b6723b4a` | None | Its fix has no test of its own. Only the race of three exports shows the bug, by chance |
+
+The other commits only added tests.
+
+### Code
+
+The model read the backup attempts, the replay of a finished job's receipts, the concurrent collector, the parallel compiler and decoder, the table of objects,
+the snapshot in parts, aborted tasks, the exports and the runner of WDL. It did not read WDL's compiler. It found [one bug](bug-relative-link-from-constant-directory.md).
+Two generated jobs had the same definition digest as with 0.5.0: TOML with 630,000 inputs, which are matched in parallel, and JSON Lines with 120,000 tasks and forward references.
