@@ -171,7 +171,9 @@ def test_failed_shard_is_named_and_resume_runs_only_what_changed(tmp_path):
     assert sorted((tmp_path / "log").read_text().split()) == ["a", "b", "bad", "c"]
 
 
-@pytest.mark.parametrize(("type_name", "valid_text", "expected_number"), [("Int", "-0x10", -16), ("Float", "0.5", 0.5)])
+@pytest.mark.parametrize(
+    ("type_name", "valid_text", "expected_number"), [("Int", "0", 0), ("Int", "-0x10", -16), ("Float", "0.5", 0.5)]
+)
 def test_number_with_leading_zero_fails_call(tmp_path, type_name, valid_text, expected_number):
     text = f"""version 1.1
         task t {{
