@@ -166,7 +166,7 @@ A model that wrote none of the changes read the changed and deleted checks from 
 
 | Commit | Check | What can pass | Judgement |
 |---|---|---|---|
-| `ae20ee05` | `has_single_survivor` in `random_faults_test.cc` | Any wait of three journals without records, even of three new members | **Restored**: exactly one of them must have a generation. CI's 40 seeds have no wait at all, so only `journal_comparison_test.cc` covers the rule there |
+| `ae20ee05` | `has_single_survivor` in `random_faults_test.cc` | Any wait of three journals without records, even of three new members | **Restored**: exactly one of them must have a generation, and 1,050 other seeds pass. CI's 40 seeds have no wait at all, so only `journal_comparison_test.cc` covers the rule there |
 | `79193742` | `observe_space_wait` | On minimal disks, a job waits without end if it has adopted a `never` task, or if a saving task has an attempt that neither failed nor committed. The latter includes a drained or dropped attempt | The promise after a loss covers a lost attempt. `describe_fit` must still show that the rest does not fit |
 | `79193742` | `check_store_order` | A needless spill while a worker has yet to join and a disk is over half full | Promise 6 covers only a stable cluster |
 | `7c245f2c` | `test_mass_restart.py` has 30 outputs per task instead of 100, and cuts at 1,000 bytes instead of 2,000 | A fault that only 100,000 replicas or the longer `Hello` show | The workload shrank in the commit that fixed its failure. The assertions are the same, and the listener's fix has a unit test |
