@@ -20,14 +20,14 @@ def main() -> None:
     parser.add_argument("--delay-ms", type=int, default=20, help="0 runs without strace")
     parser.add_argument("--calls", choices=CALL_SETS, default="changes")
     arguments = parser.parse_args()
-    task = {"command": "echo $HANDOFF_TASK_INDEX > out/x", "outputs": ["x"], "results": ["x"]}
+    task: dict[str, object] = {"command": "echo $HANDOFF_TASK_INDEX > out/x", "outputs": ["x"], "results": ["x"]}
     calls = CALL_SETS[arguments.calls]
     tracer = ["strace", "--follow-forks", "--seccomp-bpf", "--output=/dev/null", f"--trace={calls}"]
     tracer.append(f"--inject={calls}:delay_enter={arguments.delay_ms}ms")
     with start_cluster(arguments.binary, "--workers", 4) as cluster:
         for job_id in range(1, arguments.repeats + 1):
-            cluster.submit_tasks(*({"name": f"t{index}", **task} for index in range(arguments.results)))
-            wait_until(lambda: json.loads(cluster.run_command("jobs", "--json"))[-1]["state"] == "collecting")
+            cluster.submit_tasks(*(task | {"name": f"t{index}"} for index in range(arguments.results)))
+            wait_until(lambda: str(json.loads(cluster.run_command("jobs", "--json"))[-1]["state"]) == "collecting")
             results = cluster.directory / f"results-{job_id}"
             command = [arguments.binary, "collect", job_id, "--results", results]
             command += ["--access", cluster.directory / "access"]
