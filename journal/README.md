@@ -52,6 +52,7 @@ describes the present.
 | [absent-outputs](absent-outputs.md) | Scatters and gates that tasks decide, in a static graph |
 | [heartbeats](heartbeats.md) | Keeping leases while the scheduler is saturated |
 | [io-threads](io-threads.md) | Connections outside the event loop, leases across a restart, and the cost of a restore |
+| [scheduler-memory](scheduler-memory.md) | Where the scheduler's memory goes at 2 million tasks |
 
 ## Workers
 
@@ -79,6 +80,7 @@ describes the present.
 | Entry | Subject |
 |---|---|
 | [storage-client](storage-client.md) | A client for S3 and HTTP in a static program |
+| [storage-limits](storage-limits.md) | What limits small exports, listings and interrupted downloads |
 | [transfer-design](transfer-design.md) | The data port and its relays |
 | [swarms](swarms.md) | A broadcast that no slow pair of machines limits |
 | [zones](zones.md) | Finding racks and sites with probes, and keeping exchanges within them |
@@ -97,6 +99,7 @@ describes the present.
 | [declared-values](declared-values.md) | Refusing summary rows and absent values, in place of guessing |
 | [explicit-bindings](explicit-bindings.md) | Rules in place of guesses for bindings, join keys and sections of sheets |
 | [submit-speed](submit-speed.md) | Compiling a large job quickly |
+| [large-job-clients](large-job-clients.md) | The submit, the listings and the collector at 2 million tasks |
 | [collector](collector.md) | Collecting results durably |
 | [result-ownership](result-ownership.md) | Which job owns a result path |
 | [replaced-files](replaced-files.md) | Keeping what a result replaces; the group and ACL of results; partial results |

@@ -103,7 +103,7 @@ and no function above a tenth.
 | 48 bytes per object instead of 56, with bit-fields | Dropped: 150 MB by calculation, and every use of those counts would have needed care |
 
 The rest of a job's 2.7 GiB is its graph with indexes (1.1 GiB) and the core's table of objects. Halving it needs a graph that stays in its
-file, and holders only for the objects that exist.
+file, and holders only for the objects that exist. [scheduler-memory.md](scheduler-memory.md) continues from here.
 
 ## Ten million tasks
 
