@@ -126,16 +126,21 @@ enum class Suitability : uint8_t {
 };
 
 // Returns the lifetime that a worker needs for a task that is expected to take `seconds` on it. After an attempt that
-// has ended with its worker, that is at least twice that attempt's time, but no more than the longest-lived worker
-// offers.
+// has ended with its worker, that is at least twice that attempt's time. No such increase exceeds what the
+// longest-lived worker offers.
 double get_required_lifetime(const PolicyState& state, const JobState& job, TaskIndex task, double seconds) {
   constexpr double kMaxLifetimeShare = 0.9;
+  constexpr double kDeviationCount = 3;
   const double interrupted_seconds = to_seconds(state.core.get_interrupted_run_time(job.job.get_key(task)));
-  if (interrupted_seconds == 0) return seconds;
+  // A second attempt of such a task would delay the job, so its worker must also outlast an unusually long run.
+  const bool is_critical = job.model.has_sample(task) && job.model.get_bottom_level(task) > state.get_horizon_seconds();
+  if (interrupted_seconds == 0 && !is_critical) return seconds;
+  const double min_seconds = interrupted_seconds == 0 ? seconds : 0;
+  if (is_critical) seconds *= std::exp(kDeviationCount * job.model.get_deviation(task));
   seconds = std::max(seconds, 2 * interrupted_seconds);
   const WorkerIndex last_worker = state.risk.get_last_worker();
-  return last_worker == kNone ? seconds
-                              : std::min(seconds, kMaxLifetimeShare * state.get_lifetime_seconds(last_worker));
+  if (last_worker != kNone) seconds = std::min(seconds, kMaxLifetimeShare * state.get_lifetime_seconds(last_worker));
+  return std::max(seconds, min_seconds);
 }
 
 Suitability get_suitability(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {

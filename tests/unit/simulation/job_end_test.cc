@@ -59,5 +59,23 @@ TEST(JobEndTest, OverdueTasksPrecedeTasksOfEarlierRanks) {
   EXPECT_LT(run_job(text).makespan_us, 1040 * kSecond);
 }
 
+TEST(JobEndTest, LastTaskAvoidsWorkerThatOutlastsOnlyItsMeanRunTime) {
+  std::string text;
+  std::vector<std::string> inputs;
+  for (int index = 0; index <= 16; ++index) {
+    const int seconds = index % 4 < 2 ? 50 : 150;
+    text += format_task(fmt::format("task-{}", index), index == 16 ? 400 : seconds);
+    inputs.push_back(fmt::format("task-{}/o", index));
+  }
+  text += format_task("report", 1, inputs);
+  // The worker with the time limit is the first to be free for the last task, after 800 s.
+  const SimulationResult result =
+      run_simulation({.workers = {{.time_limit_us = 1150 * kSecond}, {.start_time = 20 * kSecond}},
+                      .jobs = {{.graph = compile_json_lines(text, {}).value().graph}},
+                      .deadline = 2000 * kSecond});
+  EXPECT_EQ(result.violation, "");
+  EXPECT_LT(result.makespan_us, 1300 * kSecond);
+}
+
 }  // namespace
 }  // namespace handoff::simulation
