@@ -151,7 +151,7 @@ The new seeds for these edits found [one hang](bug-never-task-overtakes-blocked-
 
 ## Third review: backup attempts and large jobs
 
-A model that wrote none of the changes read the changed and deleted checks from `c6de5f77` to `e9fc144a`, and those of `f406cd59`, `36458f62`, `b6723b4a`,
+A model that wrote none of the changes read the changed and deleted checks from `c6de5f77` to `a1d39a2f`, and those of `f406cd59`, `36458f62`, `b6723b4a`,
 `c6de5f77` and `8c0c5eeb`. It ran no seeds of the scheduler's simulator and no sanitizer. Nobody else has reviewed its edits: the fix below and two restored checks.
 
 ### The second review's 15 weaker checks
@@ -169,8 +169,9 @@ A model that wrote none of the changes read the changed and deleted checks from 
 | `ae20ee05` | `has_single_survivor` in `random_faults_test.cc` | Any wait of three journals without records, even of three new members | **Restored**: exactly one of them must have a generation, and 1,050 other seeds pass. CI's 40 seeds have no wait at all, so only `journal_comparison_test.cc` covers the rule there |
 | `79193742` | `observe_space_wait` | On minimal disks, a job waits without end if it has adopted a `never` task, or if a saving task has an attempt that neither failed nor committed. The latter includes a drained or dropped attempt | The promise after a loss covers a lost attempt. `describe_fit` must still show that the rest does not fit |
 | `79193742` | `check_store_order` | A needless spill while a worker has yet to join and a disk is over half full | Promise 6 covers only a stable cluster |
-| `7c245f2c` | `test_mass_restart.py` has 30 outputs per task instead of 100, and cuts at 1,000 bytes instead of 2,000 | A fault that only 100,000 replicas or the longer `Hello` show | The workload shrank in the commit that fixed its failure. The assertions are the same, and the listener's fix has a unit test |
+| `7c245f2c` | `test_mass_restart.py` has 30 outputs per task instead of 100, and cuts at 1,000 bytes instead of 2,000 | Under a sanitizer, a fault that only 100,000 replicas or the longer `Hello` show | The workload shrank in the commit that fixed its failure. `4ea6472d` **restored** it for the plain build |
 | `dace1614` | The test of a task that outlasts a pool's workers expects a failure | Such a task fails although a worker with a longer limit could run it | The failure follows a rule, but its exception has no test. The old test ended on such a worker |
+| `0281a1af` | `OutputsWhoseConsumerStartsLateAreCopiedAtOnce`, which `0d8bc42e` had added, has a new workload | One rerun after the loss of one worker. It demanded none, for each of five workers | An output that commits before the job has a forecast gets no early copy. The old workload no longer runs |
 | `5890febd` | `test_number_with_leading_zero_fails_call` reads `-0x10` instead of `0` | A refusal of a plain `0` | **Restored**: it reads both |
 
 ### Not weaker
@@ -180,7 +181,7 @@ A model that wrote none of the changes read the changed and deleted checks from 
 | `acee6bab`, `9a4a7834`, `af5809a0` | A dropped attempt is exempt from the checks of single execution, memory and `is_partial` | Follows a rule. Only a task with `speculate` has one, and it must stop and never commit. Stricter for the other tasks, whose commit must be of the current attempt |
 | `aa10652f` | The liveness bounds | Stricter |
 | `5a809279`, `d396c4a4`, `16e6c869`, `4fefda82` | Two scripts of fixed bugs were deleted | Stricter. The first lost its exemption in a test, and the second has a unit test |
-| `f33f987a`, `4e1e171a`, `8a61eab3` | `constant_directory`, and a wrapper with a container | Follows a rule. Each deleted case has a test of the new one |
+| `f33f987a`, `3a1c48a2`, `4e1e171a`, `8a61eab3` | `constant_directory`, and a wrapper with a container | Follows a rule. Each deleted case has a test of the new one |
 | `79193742` | `test_disk_limit.py` stops the event loop only in `epoll_wait` | Equal |
 | `5890febd`, `1c4718e0`, `e9fc144a` | Three refusals of WDL became features, and staged files are counted by content | Follows a rule |
 | `6b66c7a9`, `8379642e`, `7c245f2c` | A snapshot's bytes and the CRAM files are compared, and the Slurm script of `c6de5f77` has a test | Stricter |
