@@ -8,6 +8,8 @@ started from zero each time. Every loss counted against the running tasks, so pi
 
 All figures are simulated makespans over the bound on the capacity that was alive, unless they say otherwise. Most single changes were measured on one or two seeds.
 
+[Later tuning](risk-tuning.md) replaced the time at risk and the prior for zones, and has newer figures.
+
 ## The rules
 
 [Copies](../docs/architecture.md#copies) and [losses that count against a task](../docs/scheduler-core.md#losses-that-count-against-a-task) are in the docs. Three choices are not obvious:
