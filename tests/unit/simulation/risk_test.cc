@@ -125,6 +125,26 @@ TEST(RiskTest, OutputsWhoseConsumerStartsLateAreCopiedAtOnce) {
   EXPECT_LE(run_job(make_gather_job(200, 1, 20'000'000), scenario).job_statuses.at(0).rerun_count(), 1);
 }
 
+TEST(RiskTest, OutputsThatWaitForALongChainSurviveTheLossOfAnyWorker) {
+  std::string text;
+  std::string inputs;
+  for (int index = 0; index < 4; ++index) {
+    text += make_task(fmt::format("map-{}", index), 100, R"("step-1/o0")", 1, 20'000'000);
+    inputs += list_outputs(fmt::format("map-{}", index), 1);
+  }
+  std::string previous;
+  for (int index = 0; index < 30; ++index) {
+    text += make_task(fmt::format("step-{}", index), 100, previous);
+    previous = fmt::format(R"("step-{}/o0")", index);
+  }
+  text += make_task("last", 1, inputs + previous);
+  for (uint32_t lost_index = 0; lost_index < 5; ++lost_index) {
+    Scenario scenario = {.faults = {{350 * kSecond, FaultKind::kEmptyDisk, lost_index, 20 * kSecond}}};
+    scenario.workers.resize(5);
+    EXPECT_EQ(run_job(text, scenario).job_statuses.at(0).rerun_count(), 0) << "lost_index=" << lost_index;
+  }
+}
+
 // The first loss shows a high rate. The second ends the long task's first attempt after most of its run time.
 TEST(RiskTest, LongTaskWithSpeculateSurvivesTheLossOfItsWorker) {
   std::string text;
