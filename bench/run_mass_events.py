@@ -93,7 +93,7 @@ def main() -> int:
     parser.add_argument("--schedulers", type=int, choices=[1, 3], default=1, help="3 for a group")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout-seconds", type=float, default=330)
-    parser.set_defaults(cpus=1, scenario="steady", store=False)
+    parser.set_defaults(cpus=1, scenario="steady", store=False, speculate=False)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="mass-events-", ignore_cleanup_errors=True) as directory:
         program, tasks_path = Path(directory, "synthetic_task"), Path(directory, "tasks.jsonl")
