@@ -15,6 +15,7 @@ describes the present.
 | [scheduler-core](scheduler-core.md) | Testing the core with a hostile policy, and making admission hold |
 | [placement](placement.md) | Placing tasks before their sizes and run times are known |
 | [graph-partitioning](graph-partitioning.md) | Splitting a group so that few bytes cross workers |
+| [job-end](job-end.md) | The idle tail of a job: its real bound, overdue paths and backfill |
 | [task-order](task-order.md) | Deriving groups and the task order from the graph |
 | [task-run-times](task-run-times.md) | Estimating each task's run time, and how much that can gain |
 | [dispatch-rules](dispatch-rules.md) | File order, time limits, scarce resources, and the rules that dispatch can do without |
