@@ -55,6 +55,14 @@ Makespan over the bound from `bench/run_fleet.py --simulator`, one figure per se
 What remains is the tail of the night without faults. The bytes moved per byte written stay between 0.67 and 0.72 in all rows. The gain of the
 sample of the worker's speed was not measured by itself.
 
+On real processes, the two nights ran side by side on 32 cores that other programs kept at a load of 100 to 150. Results and cleanup were verified.
+There are only two seeds, and one run of 0.5.0 between them.
+
+| Night | 0.5.0, seed 220 | With `speculate`, seeds 220 and 221 | Backups |
+|---|---|---|---|
+| `slow` | 1.213 | 1.127, 1.153 | 7, 17 |
+| `hang` | 1.733 | 1.124, 1.147 | 1, 2 |
+
 ## Testing
 
 `faults --speculate` lets attempts hang shortly before the faults. The default policy starts 0.6 backups per seed, and the hostile policy
@@ -72,3 +80,6 @@ about eight. The checker's one wrong verdict came from a turn that resumed an at
 
 The hangs also found an older bug. An attempt of unknown size reserves all of a small disk and books nothing, so another job, whose upload
 needed that disk, counted as deadlocked and failed. `is_deadlocked` now sees that reservation.
+
+One of about 20,000 seeds is unexplained: in `faults --speculate --policy hostile --hold --minimal-disks`, a job that fits failed for space, 38 s after the last backup had ended.
+Another job had filled the disks with outputs of `rerun = "never"` and waited itself, as in the known bug `simulated_never_output_blocks_job_that_fits`.
