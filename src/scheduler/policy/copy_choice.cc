@@ -27,13 +27,6 @@ double get_copy_seconds(const PolicyState& state, const Job& job, ObjectIndex ob
          kOverheadSeconds;
 }
 
-// Returns the price of a copy in another zone over that of one within a zone.
-double get_cross_zone_price_factor(const PolicyState& state) {
-  // Providers bill the bytes between their zones. journal/risk-tuning.md has the results of other factors.
-  constexpr double kBillingFactor = 2;
-  return state.zones.get_cross_zone_factor() * (state.zones.has_stated_zones() ? kBillingFactor : 1);
-}
-
 // Returns the time that a worker would spend on rerunning `task` and the ancestors whose outputs are gone by then.
 double estimate_recompute_seconds(const PolicyState& state, const JobState& job, TaskIndex task) {
   const double cpu_seconds = job.job.get_row(task).run_time_ms / 1e3 * job.job.graph->get_settings(task).cpus;
@@ -272,7 +265,7 @@ class CopyChooser {
         const bool is_in_zone = std::ranges::any_of(
             output.holders, [&](WorkerIndex holder) { return state_.zones.get_time_factor(holder, index) == 1; });
         const Target target = {index, stake * (rate - state_.risk.get_loss_rate(holders)),
-                               price_seconds * (is_in_zone ? 1 : get_cross_zone_price_factor(state_))};
+                               price_seconds * (is_in_zone ? 1 : state_.zones.get_cross_zone_factor())};
         const bool is_slow = 2 * state_.cluster.get_link_rate(index) < state_.cluster.get_typical_link_rate();
         const std::tuple order(target.gain_seconds - target.price_seconds, &index == candidates.data(), !is_slow,
                                std::floor(2 * free_share));
