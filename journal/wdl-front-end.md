@@ -53,9 +53,16 @@ with and without one. None of the rejected options was built.
 
 ## URLs
 
-Python has no S3 client, and another one would repeat `--storage`. So `handoff storage` reads a sample sheet and writes `outputs.json`. A result is always
-at `TASK/OUTPUT`, so the file at the top of the URL is a second, plain write of the last task. That write has no fence and does not wait for the other exports.
-`run` repeats it from the task's result when the job has ended.
+Python has no S3 client, and another one would repeat `--storage`. So `handoff storage` reads a sample sheet.
+
+`outputs.json` belongs at the top of the URL, and a result was always at `TASK/OUTPUT`.
+
+| Option | Result |
+|---|---|
+| The last task also writes the file with a plain request | Built first, and removed with `handoff storage write`. It had no fence, did not wait for the other exports, and outlived a failed resume |
+| An ordinary result, which `run` copies to the top | After `submit` there is no such file |
+| A task key that moves results | Changes the graph's encoding for one user |
+| A reserved task name, `.handoff-summary`, whose results have no directory | Chosen. Fencing, receipts and resumes apply unchanged. The scheduler only delays its export until all other results are delivered |
 
 ## The examples of the 1.1 specification
 

@@ -360,15 +360,14 @@ class CommandLine {
   }
 
   void add_storage_commands() {
-    CLI::App* group = app_.add_subcommand("storage", "Read or write one object at a URL")->require_subcommand(1);
+    CLI::App* group = app_.add_subcommand("storage", "Read one object at a URL")->require_subcommand(1);
     const auto add_operation = [&](const std::string& name, StorageOperation operation,
                                    const std::string& description) {
       add_command(group, name, description, [this, operation] { return run_storage_command(operation, name_); })
-          ->add_option("URL", name_, "An s3://, file:// or, except for write, https:// URL")
+          ->add_option("URL", name_, "An s3://, file:// or https:// URL")
           ->required();
     };
     add_operation("read", StorageOperation::kRead, "Copy the object to stdout");
-    add_operation("write", StorageOperation::kWrite, "Create or replace a small object with stdin");
     add_operation("size", StorageOperation::kSize, "Print the object's size in bytes");
   }
 

@@ -123,7 +123,7 @@ CommandResult run_logs_command(const CommonArguments& common, uint32_t job, cons
 
 // ---- storage_commands.cc ----
 
-enum class StorageOperation { kRead, kWrite, kSize };
+enum class StorageOperation { kRead, kSize };
 
 CommandResult run_storage_command(StorageOperation operation, const std::string& url);
 

@@ -18,11 +18,6 @@ CommandResult run_storage_command(StorageOperation operation, const std::string&
       HANDOFF_RETURN_IF_ERROR(storage->download_object(url, {}, print_bytes).status());
       break;
     }
-    case StorageOperation::kWrite: {
-      HANDOFF_ASSIGN_OR_RETURN(const std::string contents, read_file("/dev/stdin"));
-      HANDOFF_RETURN_IF_ERROR(storage->write_object(url, contents));
-      break;
-    }
     case StorageOperation::kSize: {
       HANDOFF_ASSIGN_OR_RETURN(const ObjectInfo info, storage->stat_object(url));
       print_output(fmt::format("{}\n", info.size_bytes));

@@ -151,6 +151,19 @@ absl::Status UrlStore::begin_update(std::span<const pb::JobStatus> jobs, Manifes
   return absl::OkStatus();
 }
 
+absl::Status UrlStore::remove_file_result(std::string_view path, bool discards) {
+  const std::string url = locate_result(path);
+  const absl::StatusOr<ObjectInfo> info = storage_->stat_object(url);
+  if (absl::IsNotFound(info.status()) || (info.ok() && info->is_directory)) return absl::OkStatus();
+  HANDOFF_RETURN_IF_ERROR(info.status());
+  if (!discards) {
+    HANDOFF_ASSIGN_OR_RETURN(const std::string contents, storage_->read_object(url));
+    HANDOFF_RETURN_IF_ERROR(
+        storage_->write_object(locate_metadata(fmt::format("replaced/epoch-{}/{}", epoch_, path)), contents));
+  }
+  return storage_->remove_objects({&url, 1});
+}
+
 absl::Status UrlStore::commit_update(uint64_t token, uint64_t definition_digest, bool may_export) {
   const bool had_receipts = state_.has_receipts;
   HANDOFF_RETURN_IF_ERROR(

@@ -37,6 +37,8 @@ class UrlStore final : public ResultStore {
   // Stops the exports of all earlier jobs, and adds their receipts to `manifest`. Returns kAlreadyExists if another
   // client has created an epoch since `open`.
   absl::Status begin_update(std::span<const pb::JobStatus> jobs, Manifest* manifest);
+  // Requires begin_update. Moves the small file at `path`, if any, to .handoff/replaced/, or `discards` it.
+  absl::Status remove_file_result(std::string_view path, bool discards);
   // Requires begin_update, and makes the lines since then durable. A job with a `token` other than 0 becomes the last
   // one, and has get_epoch(). Returns kAlreadyExists if another client has begun an update meanwhile.
   absl::Status commit_update(uint64_t token = 0, uint64_t definition_digest = 0, bool may_export = false);

@@ -12,6 +12,7 @@
 #include "job/local_files.h"
 #include "job/names.h"
 #include "job/outside_state.h"
+#include "job/summary_task.h"
 #include "job/task_size.h"
 #include "job/undeclared_paths.h"
 #include "storage/url.h"
@@ -35,6 +36,19 @@ std::string describe_collision(std::string_view kind, const std::pair<std::strin
   if (names.first == names.second) return fmt::format("duplicate {} {}", kind, quote_text(names.first));
   return fmt::format("{0} {1} collides with {0} {2}, which needs a directory of that name", kind,
                      quote_text(names.first), quote_text(names.second));
+}
+
+// Returns why an output of the summary `task` cannot be at the top of the results location, or nothing.
+std::optional<std::string> find_summary_problem(const JobGraph& graph, TaskIndex task) {
+  for (const ObjectIndex output : graph.get_outputs(task)) {
+    const std::string name = graph.get_object_name(output);
+    if (name.starts_with(".handoff")) return fmt::format("output name {} is reserved", quote_text(name));
+    for (TaskIndex other = 0; other < graph.get_task_count(); ++other) {
+      if (const std::string other_name = graph.get_task_name(other); other_name.substr(0, other_name.find('/')) == name)
+        return fmt::format("output {} collides with the results of task {}", quote_text(name), quote_text(other_name));
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -434,6 +448,9 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
               "a log of task {} cannot be an input, because with rerun = \"equivalent\" a rerun would deliver another "
               "log than the one that was read. Write the text to an output, as with `2> out/log`",
               graph->get_task_name(task));
+  }
+  if (const std::optional<TaskIndex> task = graph->find_task(kSummaryTaskName)) {
+    if (const auto problem = find_summary_problem(*graph, *task)) reject_at(get_location(*task), "{}", *problem);
   }
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};

@@ -18,6 +18,7 @@
 #include "job/names.h"
 #include "job/output_patterns.h"
 #include "job/skip_conditions.h"
+#include "job/summary_task.h"
 #include "job/task_size.h"
 
 namespace handoff {
@@ -442,6 +443,8 @@ std::string JobGraph::get_task_name(TaskIndex task) const { return data_.get_tas
 std::string JobGraph::get_object_name(ObjectIndex object) const {
   std::string name;
   data_.append_object_path(producers_[object], kAllAxes, data_.outputs[get_output_record_index(object)], &name);
+  // No other task's name starts like this.
+  if (name.starts_with(kSummaryTaskName)) name.erase(0, kSummaryTaskName.size() + 1);
   return name;
 }
 

@@ -8,6 +8,7 @@
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
+#include "job/summary_task.h"
 
 namespace handoff {
 namespace {
@@ -68,7 +69,7 @@ bool parse_line(std::span<char> line, rapidjson::Document* document) {
 
 void add_task_line(const TaskKeys& keys, uint32_t line, ParsedChunk* chunk) {
   if (!keys.name) reject_job("the required key \"name\" is missing");
-  check_task_name(*keys.name);
+  if (*keys.name != kSummaryTaskName) check_task_name(*keys.name);
   if (keys.max_concurrent != 0 && !keys.array) reject_job("\"max_concurrent\" needs the key \"array\"");
   if (keys.array == kFilesName) reject_job("array name \"files\" is reserved");
   TaskLine task{.line = line,

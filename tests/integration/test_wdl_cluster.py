@@ -77,6 +77,10 @@ def test_documents_and_sheets_come_from_urls(bucket, tmp_path):
     assert (outputs["main.same"], outputs["main.text"]) == (f"{bucket.url}/sheet", "four")
     url = bucket.get_object(outputs["main.list"].removeprefix(f"{bucket.url}/")).decode().strip()
     assert bucket.get_object(url.removeprefix(f"{bucket.url}/")) == b"four"
+    (tmp_path / "main.wdl").write_text(text.replace("<<< cat", "<<< exit 1; cat"))
+    arguments = ["main.wdl", "--inputs", "inputs.json", "--results", f"{bucket.url}/out", "--local", "1", "--resume"]
+    run_wdl(tmp_path, "run", *arguments, exit_code=1)
+    assert not bucket.list_keys("out/outputs.json")
 
 
 def test_example_survives_lost_workers_and_resumes_in_a_bucket(bucket, start_cluster, example: Path):  # noqa: F811

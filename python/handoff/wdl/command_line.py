@@ -18,12 +18,12 @@ from handoff.client import Client, HandoffError
 from handoff.job import Job
 from handoff.wdl.compiler import compile_target
 from handoff.wdl.documents import list_calls, load_inputs, load_target
-from handoff.wdl.job_builder import build_job, find_output_dependencies, get_outputs_task_name
+from handoff.wdl.job_builder import build_job, find_output_dependencies
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE
 from handoff.wdl.outputs import write_directory_outputs
 from handoff.wdl.plan import Plan
 from handoff.wdl.runtime import IMAGE_ATTRIBUTES
-from handoff.wdl.storage import SourceFiles, is_url, read_url, write_url
+from handoff.wdl.storage import SourceFiles, is_url
 from handoff.wdl.terms import WorkflowError
 
 _DEFAULT_MAX_SCATTER = 100
@@ -127,10 +127,7 @@ def _run_plan(plan: Plan, directory: Path, arguments: argparse.Namespace) -> int
     if exit_code or arguments.command == "submit":
         return exit_code
     try:
-        if has_url:
-            # The task that writes the file does not run if its own result is current.
-            write_url(outputs_path, read_url(f"{location}/{get_outputs_task_name(plan)}/{WORKFLOW_OUTPUTS_FILE}"))
-        else:
+        if not has_url:
             file_outputs = find_output_dependencies(plan).file_outputs
             write_directory_outputs(plan.outputs, plan.wdl_version, file_outputs, location, str(directory))
     except (WorkflowError, OSError) as error:

@@ -38,6 +38,8 @@ from handoff.wdl.terms import CallOutput, Guarded, Term, WorkflowError, contains
 # A longer request is uploaded, because one argument is limited to 131,071 bytes.
 _MAX_ARGUMENT_LENGTH = 100_000
 _EXIT_ATTRIBUTES = (*EXIT_CODE_ATTRIBUTES, "failOnStderr")
+# The results of this task go to the top of the results URL, after all others.
+_SUMMARY_TASK_NAME = ".handoff-summary"
 _RUNNER_COMMAND = [sys.executable, str(Path(__file__).resolve().with_name("bootstrap.py"))]
 
 
@@ -73,10 +75,6 @@ def find_output_dependencies(plan: Plan, access: Access = Access.CONTENT) -> Dep
     for term in plan.outputs.values():
         dependencies.add_term(term, access)
     return dependencies
-
-
-def get_outputs_task_name(plan: Plan) -> str:
-    return f"{plan.name}.workflow-outputs"
 
 
 class _TaskTemplate(NamedTuple):
@@ -181,15 +179,25 @@ class _JobBuilder:
         ]
         has_relative_paths = any(make_absolute(path) != path for path in self._delivered.source_paths)
         directory = os.getcwd() if has_relative_paths else "/"
+        task_name = f"{self._plan.name}.workflow-outputs"
         self._add_task(
-            Context(get_outputs_task_name(self._plan)),
+            Context(task_name),
             None,
             OutputsAction(self._plan.outputs, results_url, directory, sorted(self._delivered.file_outputs)),
             prerequisites,
             find_output_dependencies(self._plan, Access.NAME),
             outputs=[WORKFLOW_OUTPUTS_FILE],
             optional_outputs=[WRITTEN_FILES_DIRECTORY],
-            results=[WORKFLOW_OUTPUTS_FILE, WRITTEN_FILES_DIRECTORY],
+            results=[WRITTEN_FILES_DIRECTORY],
+        )
+        # This is a task of its own, because outputs.json must also follow the written files that it names.
+        source = f"{task_name}/{WORKFLOW_OUTPUTS_FILE}"
+        self.job.add_task(
+            _SUMMARY_TASK_NAME,
+            ["cp", f"in/{source}", "out/"],
+            inputs=[source],
+            outputs=[WORKFLOW_OUTPUTS_FILE],
+            results=[WORKFLOW_OUTPUTS_FILE],
         )
 
     def _note_reads(self, dependencies: Dependencies) -> Dependencies:

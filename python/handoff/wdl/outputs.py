@@ -1,4 +1,4 @@
-"""Writes outputs.json. The client does that for a results directory, and the job's last task for a URL."""
+"""Writes outputs.json. The client does that for a results directory, and a task for a URL."""
 
 from __future__ import annotations
 
@@ -9,7 +9,7 @@ from handoff.wdl.library import FileAccess, Library, check_text
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE, WRITTEN_FILES_DIRECTORY, OutputsAction, Request
 from handoff.wdl.records import Records
 from handoff.wdl.sandbox import Sandbox, describe_errors
-from handoff.wdl.storage import SourceFiles, check_source, make_absolute, write_url
+from handoff.wdl.storage import SourceFiles, check_source, make_absolute
 from handoff.wdl.terms import Term, WorkflowError, evaluate_term
 
 
@@ -79,9 +79,7 @@ class _UrlFiles(FileAccess):
 
 
 def write_url_outputs(request: Request, action: OutputsAction, sandbox: Sandbox) -> None:
-    """A result's path has its task's name, so the task also writes the file to the top of the results URL."""
     library = Library(request.wdl_version, _UrlFiles(request.task_name, action, sandbox))
     contents = _format_outputs(action.outputs, library, sandbox.records)
     with open(f"out/{WORKFLOW_OUTPUTS_FILE}", "wb") as stream:
         stream.write(contents)
-    write_url(f"{action.results_url}/{WORKFLOW_OUTPUTS_FILE}", contents)

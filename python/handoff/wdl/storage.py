@@ -29,8 +29,8 @@ def check_source(path: str) -> str | None:
     return None
 
 
-def _run_storage_command(verb: str, url: str, contents: bytes = b"") -> bytes:
-    process = subprocess.run(["handoff", "storage", verb, "--", url], input=contents, capture_output=True)
+def _run_storage_command(verb: str, url: str) -> bytes:
+    process = subprocess.run(["handoff", "storage", verb, "--", url], stdin=subprocess.DEVNULL, capture_output=True)
     if process.returncode != 0:
         raise WorkflowError(process.stderr.decode(errors="replace").strip().removeprefix("handoff: "))
     return process.stdout
@@ -38,10 +38,6 @@ def _run_storage_command(verb: str, url: str, contents: bytes = b"") -> bytes:
 
 def read_url(url: str) -> bytes:
     return _run_storage_command("read", url)
-
-
-def write_url(url: str, contents: bytes) -> None:
-    _run_storage_command("write", url, contents)
 
 
 class SourceFiles(FileAccess):

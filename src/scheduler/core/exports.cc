@@ -1,6 +1,7 @@
 #include "scheduler/core/exports.h"
 
 #include "base/utf8.h"
+#include "job/summary_task.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/jobs.h"
 #include "scheduler/core/journal.h"
@@ -63,6 +64,22 @@ void send_export(State& state, Job& job, TaskIndex task, WorkerEntry& worker, st
       state, worker, {.kind = StorageKind::kExport, .key = job.get_key(task), .objects = std::move(results)}));
 }
 
+// The summary task's pending `results` may name any other result, so they are written last, and only if all others
+// were. Returns whether that is the case. Otherwise it schedules another review, or abandons them.
+bool admit_summary(State& state, Job& job, TaskIndex task, std::span<const ObjectIndex> results) {
+  if (job.counts.delivered_result_count + results.size() == job.counts.result_count) return true;
+  if (job.counts.pending_result_count > results.size() && !job.is_stopped) {
+    state.storage.export_retries.insert(job.get_key(task));
+    return false;
+  }
+  add_job_error(state, job,
+                fmt::format("result {} is not written, because other results are missing",
+                            job.graph->get_object_name(results.front())));
+  for (const ObjectIndex result : results) set_delivery(state, job, result, Delivery::kAbandoned);
+  state.worklists.changed_jobs.insert(job.get_id());
+  return false;
+}
+
 }  // namespace
 
 void start_exports(State& state) {
@@ -82,6 +99,9 @@ void review_export(State& state, Job& job, TaskIndex task) {
                        [&](ObjectIndex output) { return job.is_pending_result(output); });
   const auto is_available = [&](ObjectIndex result) { return job.objects[result].is_available; };
   if (results.empty() ? !job.lacks_check_receipt(task) : std::ranges::none_of(results, is_available)) return;
+  if (!results.empty() && job.graph->get_task_name(task) == kSummaryTaskName &&
+      !admit_summary(state, job, task, results))
+    return;
   // A stopped job recomputes no lost result, so it exports the others without it.
   if (job.is_stopped && !state.may_have_unprocessed_loss() && job.silent_replica_count == 0)
     std::erase_if(results, std::not_fn(is_available));
