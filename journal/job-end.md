@@ -88,16 +88,22 @@ other changes to the copies.
 | `spot` | 1.145, 1.163, 1.166 | 1.140, 1.136, 1.179 | 1.15 | 3.5, 3.5 | 8.1, 9.6 |
 | `staggered`, seeds 51 to 53 | 1.108, 1.118, 1.128 | 1.101, 1.088, 1.108 | 1.12 | 2.9, 3.1 | 7.9, 10.3 |
 
-The medians meet the goals, and two single nights do not. In that of `notice`, a joint call of 1,163 s was lost after 1,073 s, when the rest of the cluster was nearly idle. No order prevents that,
+These simulated medians meet the goals, and two single nights do not. In that of `notice`, a joint call of 1,163 s was lost after 1,073 s, when the rest of the cluster was nearly idle. No order prevents that,
 and backfill makes it likelier, since more long tasks run last. The cost in disk space matters under faults: on disks that are three quarters full, second copies are refused.
 
-On real processes, `steady` with seed 41 took 1.095 and moved 0.55, and release 0.5.0 beside it took 1.108 and moved 0.72. Both were verified, on a machine with a load of 120.
+## Real processes
 
-## Real processes against the simulator
+Each pair ran side by side on a machine with a load of 65 to 120, the last two pairs at the same time. All results were verified. The build lacked the rule for time limits.
 
-The 2 to 3% by which real processes seemed to be behind came from comparing different seeds, and from a busy machine. The three tasks that run alone differ by 2.3% of the night between seeds. With
-seed 2 and the earlier policy, real processes took 1.106 and the simulator 1.114. The tasks' logs of that run show what real processes add at 120 times the speed: a slot stays
-empty for 16 ms on average between two tasks, which is 0.7% of their time and would be 0.006% in a real night.
+| Night | 0.5.0 | After | Simulated | Moved per byte: 0.5.0, and after |
+|---|--:|--:|--:|---|
+| `steady`, seed 41 | 1.108 | 1.095 | 1.074 | 0.72, 0.55 |
+| `steady`, seed 42 | 1.150 | 1.123 | 1.089 | 1.08, 0.54 |
+| `notice`, seed 41 | 1.174 | 1.145 | 1.112 | 2.29, 2.99 |
+
+**Two of the three miss their goals**, and all are 2 to 3.5% behind the simulator. The tasks' logs of an earlier run explain 0.7%: a slot stays empty for 16 ms on average between two
+tasks, which at 120 times the speed stands for 2 s. The rest was not traced. That run, with seed 2 and the earlier policy, took 1.106 against the simulator's 1.114. It suggested that the
+gap came from comparing different seeds, which was a wrong guess.
 
 ## The simulator's time
 
