@@ -174,3 +174,9 @@ requested, and waited behind the inputs of tasks, because a copy had its produce
 My guess was that full disks refused the copies, and it was wrong. Even a third fewer reruns gain no time, because on these machines a copied byte costs as much as four written ones.
 The last row also made `joint` with losses 3 to 4% slower. The run without faults takes 145 s, and the losses take 10% of the capacity, so no protection could bring 174.6 s below 161.
 **Copies therefore cannot give 0.80 times the makespan of 0.5.0.** That needs a lower cost per byte, and [page-cache.md](page-cache.md) has what was tried for it.
+
+## The third question: was that loss real?
+
+Neither the simulator nor one machine shows the 4 to 8%, and the new code always ran first. Since then valuable copies go first, and probes on busy links no longer teach
+false zones. So, on the same 32 machines with 0.5.0 first and three seeds: is the tuned code still slower, and how far is it from 1.10 times its own run without faults if
+each lost worker returns after 10 s with an empty disk? The answer decides whether the run on 400 machines is worth its cost yet.
