@@ -24,7 +24,7 @@ a second, often a third, and their repairs.
 | **Valuable copies go before task inputs.** They had waited 10 s on busy links | Half of `full` on 32 one-core workers with five lost: reruns from 12.2 to 9.9%, and 171 instead of 172 s | None |
 | **The smaller outputs of a task get no copy alone.** That prevented no rerun | * `spot`: the same repeated work. `zone`: 5.4 instead of 4.3% | `three-zones` 0.89 instead of 1.09 moved, and 0.34 instead of 0.42 across zones; `spot` 3.21 instead of 3.30 |
 | **Frequent losses lower the value from which a copy gets scarce disk space.** The later order opens 40% of the night at once, and the disks then refused second copies | * `spot`, seeds 21 to 24: reruns from 2.1 to 1.4% | A peak of 10.2 instead of 9.7 of 12 TB |
-| **Twice the price across stated zones, and a zone's hazard per campaign** | See [Zones](#zones) | |
+| **A zone's hazard is per campaign** | See [Zones](#zones) | |
 | **Backups against the loss of a worker** | See [Tasks of hours](#tasks-of-hours) | |
 
 Without faults, the suite `standard` took 0.98 to 1.02 times as long with the first two changes, and 1.00 to 1.01 with the others. Eight random pipelines with uneven samples, under the bursts
@@ -32,14 +32,19 @@ of `spot`, repeated 3.0 instead of 3.3% of their work (without the rule for disk
 
 ## Result
 
-These seeds, 31 to 33, were not used for tuning.
+These seeds, 31 to 33, decided only against a doubled price across zones (see below).
 
 | Night * | Ratio | Repeated, % of the capacity | Tail, % | Moved | Across zones | Peak, TB |
 |---|---|--:|--:|--:|--:|--:|
 | `spot` | 1.122, 1.155, 1.114 | 1.9 | 8.4 | 3.14 | | 9.7 |
-| `zone` | 1.149, 1.150, 1.140 | 4.3 | 7.2 | 2.14 | 0.65 | 9.9 |
-| `three-zones` | 1.080, 1.091, 1.078 | 0 | 6.3 | 0.91 | 0.34 | 5.5 |
-| `biobank --store`, 750 cohorts | 1.077, 1.078, 1.077 | 2.8 | 3.1 | 2.18 | 0.56 | 9.1 |
+| `zone` | 1.122, 1.140, 1.109 | 2.5 | 7.1 | 2.23 | 0.82 | 10.1 |
+| `three-zones` | 1.082, 1.107, 1.073 | 0 | 6.8 | 0.98 | 0.46 | 5.9 |
+| `steady` | 1.080, 1.097, 1.077 | 0 | 6.5 | 0.68 | | 5.5 |
+| `notice` | 1.105, 1.122, 1.112 | 1.8 | 6.9 | 2.12 | | 7.7 |
+| `biobank --store`, 750 cohorts | 1.063, 1.076, 1.064 | 2.0 | 3.1 | 2.30 | 0.76 | 9.3 |
+
+On the nine seeds 31 to 39, `spot` took 1.127 against 1.142 before all changes, including the planner's. Two seeds exceed 1.15, with 1.151 and 1.155; before, one did, with 1.210. It repeats 2.2 instead of 2.9%,
+moves 3.3 either way, and has a peak of 9.9 instead of 8.2 TB.
 
 `biobank` has the faults of the five-day target in 13 hours on 30 workers, and meets its goals of 1.10 and 5%. It has 30,000 tasks instead of 2 million, so it says nothing about the scheduler's speed.
 
@@ -58,8 +63,10 @@ The two goals conflict on this night. Each row has two or three of the seeds 1 t
 | 50 | 0.16 | 1.208 | 9.0 |
 
 The last two rows are the design that protects only narrow cuts: merges and calls cross, and the aligners' outputs stay in their batch's zone. It fails because each aligner feeds about
-20 calls all over its batch, so it reruns unless nearly all of those have finished. A lost zone then costs its open batches whole. The default, a factor of 2 with a hazard of 8%, is about the cheapest point
-at which `zone` stays at 1.15. A longer campaign loses a smaller share with a zone, so the hazard is per campaign and has no minimum rate.
+20 calls all over its batch, so it reruns unless nearly all of those have finished. A lost zone then costs its open batches whole.
+
+A factor of 2 with a hazard of 8% was the default for a short time. With seeds 31 to 33 it sent 0.34 across zones, and `zone` took 1.149, 1.150 and 1.140. But one verified run on real processes, on a busy
+machine, took 1.193 with 606 reruns. So the default is a factor of 1, which leaves a margin. A longer campaign loses a smaller share with a zone, so the hazard is per campaign and has no minimum rate.
 
 ## Tasks of hours
 
