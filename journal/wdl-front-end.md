@@ -16,7 +16,7 @@ depends on no call. The rest becomes terms, which a runner evaluates in the sand
 | What a task receives | Its own syntax tree as JSON, without positions | A pickle of the document, as in a prototype on 0.5.0: any edit outdates every task |
 | Workflow outputs | The producers' outputs are the results. The client evaluates the terms, or for a URL a last task that reads only records | A task per output gathers the cohort, so an added sample would rerun every shard |
 | Paths in commands | The inputs are renamed in the sandbox, which is a constant directory | Symbolic links: a model that tested as a user got 0 lines from `mv FILE x; cat x`, and an archive of links from `tar` |
-| A call's `File` as a `String` in the workflow | A command or an output with that text fails | Staging the files behind every `String` would download a BAM for the name in its struct |
+| A call's `File` as a `String` in the workflow | It is staged if the task uses the `String` outside `basename`, and paths with the stem of a staged file are translated. Other such text fails | Failing all of them, as at first, rejects `String input_bam` and the prefix of an index. Staging the files behind every `String` would download a BAM for the name in its struct, or for a name that `sub` builds |
 
 miniwdl 1.13.1 rounds the quotient of two Floats down, strips only one line break in `read_string`, parses numbers as Python does, and turns
 `None` into an empty String. We correct those. It also reads the literal `010` as ten, and accepts `prefix` of nested arrays, `true` for an `Int`

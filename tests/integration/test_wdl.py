@@ -222,11 +222,55 @@ def test_inputs_are_ordinary_files(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "use", ['call echo as e { input: text = sub(echo.out, "txt$", "") }', "output { String s = echo.out }"]
+    "use", ['call echo as e { input: text = sub(echo.out, "txt$", "") }', 'output { String s = echo.out + ".x" }']
 )
-def test_file_as_string_fails(tmp_path, use):
+def test_string_that_names_no_available_file_fails(tmp_path, use):
     error = run_workflow(tmp_path, f"version 1.1 {ECHO_TASK} workflow main {{ call echo {use} }}", exit_code=1)
-    assert "the workflow has turned the File /handoff-call/main.echo/out." in error
+    assert "the workflow has built the String /handoff-call/main.echo/out." in error
+
+
+def test_files_as_strings(tmp_path):
+    (tmp_path / "ref.fa").write_text("ref\n")
+    (tmp_path / "ref.fa.fai").write_text("fai\n")
+    text = f"""\ufeffversion 1.1 {ECHO_TASK}
+        struct Sample {{ String name  File reads }}
+        task read {{
+          input {{ String text  Array[String] texts = []  Array[File] files = [] }}
+          command <<< cat ~{{text}} ~{{sep(" ", texts)}} >>>
+          output {{ String out = sub(read_string(stdout()), "\\n", " ") }}
+        }}
+        task count {{
+          input {{ String name  String path }}
+          command <<< echo ~{{name}} ~{{basename(path)}} $(grep -Rlx default ../in ../inputs | wc -l) >>>
+          output {{ String out = read_string(stdout()) }}
+        }}
+        workflow main {{
+          input {{ File reference }}
+          String prefix = reference
+          call echo
+          scatter (i in range(length(read_lines(echo.out)) + 1)) {{
+            call echo as shard {{ input: text = "s~{{i}}" }}
+          }}
+          String path = echo.out
+          Sample sample = Sample {{ name: "S1", reads: echo.out }}
+          call read as direct {{ input: text = path, texts = shard.out }}
+          call read as derived {{ input: text = sub(echo.out, "txt$", "txt.idx"), files = [echo.index] }}
+          call read as joined {{ input: text = "-- " + sep(" ", shard.out) }}
+          call read as source {{ input: text = prefix + ".fai" }}
+          call count {{ input: name = sample.name + basename(sub(echo.out, "txt$", "bai")), path = echo.out }}
+          output {{
+            Array[String] lines = [direct.out, derived.out, joined.out, source.out, count.out]
+            String result = echo.out
+          }}
+        }}"""
+    outputs = run_workflow(tmp_path, text, {"main.reference": "ref.fa"}, "--max-scatter", "3")
+    assert outputs["main.lines"] == ["default s0 s1", "index", "s0 s1", "fai", "S1out.bai out.txt 0"]
+    assert Path(outputs["main.result"]).read_text() == "default\n"
+
+
+def test_workflow_without_outputs_is_reported(tmp_path):
+    (tmp_path / "main.wdl").write_text(f"version 1.1 {ECHO_TASK} workflow main {{ call echo }}")
+    assert "main declares no outputs" in run_wdl(tmp_path, "validate", "main.wdl").stderr
 
 
 def test_duplicate_input_is_refused(tmp_path):

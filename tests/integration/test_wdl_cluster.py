@@ -50,6 +50,39 @@ def test_calls_run_in_images_without_python(tmp_path, launcher, registry):
     assert "call main.u: output out: " in error and "leads out of the call's directory" in error
 
 
+def test_run_time_scatter_changes_its_inputs_in_an_image(tmp_path, launcher):
+    create_image_directory(tmp_path / "image", "local", ["mv", "tar", "wc", "head"])
+    text = """version 1.0
+        task split {
+          command <<< for name in a "b c" shared; do head -c 2000000 /dev/zero > "$name.bin"; done >>>
+          output { Array[File] parts = glob("[ab]*.bin")  File shared = "shared.bin" }
+          runtime { docker: "./image" }
+        }
+        task change {
+          input { File part  File shared  String path }
+          command <<<
+            set -e
+            cat "~{path}" | wc -c; tar -cf - "~{part}" 2> /dev/null | tar -xOf - | wc -c
+            echo index > "~{part}.idx"; mv "~{part}" moved
+            echo >> ~{shared}
+            wc -c < ~{shared}
+          >>>
+          output { Array[Int] sizes = read_lines(stdout())  File moved = "moved"  File index = part + ".idx" }
+          runtime { docker: "./image" }
+        }
+        workflow main {
+          call split
+          scatter (part in split.parts) {
+            call change { input: part = part, path = part, shared = split.shared }
+          }
+          output { Array[Array[Int]] sizes = change.sizes  Array[File] files = flatten([change.moved, change.index]) }
+        }"""
+    launcher = [*launcher, "sh", "-c", f'PATH={BINARY.parent}:$PATH exec "$@"', "sh"]
+    outputs = run_workflow(tmp_path, text, {}, "--max-scatter", "3", launcher=launcher)
+    assert [Path(path).stat().st_size for path in outputs["main.files"]] == [2_000_000, 2_000_000, 6, 6]
+    assert outputs["main.sizes"] == [[2_000_000, 2_000_000, 2_000_001]] * 2
+
+
 def test_documents_and_sheets_come_from_urls(bucket, tmp_path):
     web_url = bucket.allow_anonymous_reads()
     bucket.put_object("wdl/library.wdl", 'version 1.1\nimport "../structs.wdl"')

@@ -9,7 +9,7 @@ from typing import Any
 from WDL import Env, Type, Value
 
 from handoff.wdl.command import run_command
-from handoff.wdl.library import CALL_FILE_PREFIX, FileAccess, Library, check_text, parse_size
+from handoff.wdl.library import CALL_FILE_PREFIX, FileAccess, Library, check_text, parse_size, rewrite_texts
 from handoff.wdl.messages import (
     RECORD_OUTPUT,
     CallAction,
@@ -101,9 +101,14 @@ class CallRunner:
 
     def run_call(self, launch_arguments: list[str]) -> None:
         os.mkdir("work")
+        arguments = {}
+        for name, term in self._action.inputs.items():
+            with describe_errors(f"declaration {name}"):
+                arguments[name] = self._sandbox.evaluate_term(term)
         for declaration in self._definition.declarations:
             with describe_errors(f"declaration {declaration.name}"):
-                self._environment = self._environment.bind(declaration.name, self._evaluate_input(declaration))
+                value = self._evaluate_input(declaration, arguments.get(declaration.name))
+                self._environment = self._environment.bind(declaration.name, value)
         with describe_errors("memory"):
             memory = self._evaluate_attribute("memory") if self._action.has_unknown_memory else None
             memory_bytes = None if memory is None else parse_size(memory) + RUNNER_MEMORY_BYTES
@@ -124,12 +129,11 @@ class CallRunner:
             return Value.Null().coerce(declaration.wdl_type)
         return declaration.expression.eval(self._environment, self._library).coerce(declaration.wdl_type)
 
-    def _evaluate_input(self, declaration: Declaration) -> Value.Base:
-        if declaration.name in self._action.inputs:
-            value = self._sandbox.evaluate_term(self._action.inputs[declaration.name])
-            if declaration.wdl_type.optional or not isinstance(value, Value.Null):
-                return self._sandbox.make_visible(value.coerce(declaration.wdl_type))
-        return self._evaluate_declaration(declaration)
+    def _evaluate_input(self, declaration: Declaration, argument: Value.Base | None) -> Value.Base:
+        if argument is None or (isinstance(argument, Value.Null) and not declaration.wdl_type.optional):
+            return self._evaluate_declaration(declaration)
+        value = self._sandbox.make_visible(argument.coerce(declaration.wdl_type))
+        return rewrite_texts(value, self._sandbox.translate_text)
 
     def _evaluate_attribute(self, name: str) -> Any:
         if name in self._action.runtime:

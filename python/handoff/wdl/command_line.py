@@ -149,6 +149,8 @@ def _run_command(arguments: argparse.Namespace, directory: Path) -> int:
         max_scatter=arguments.max_scatter,
         uses_containers=not arguments.no_containers,
     )
+    if plan.calls and not plan.outputs:
+        print(f"handoff-wdl: {plan.name} declares no outputs, so no file of its calls is kept", file=sys.stderr)
     if arguments.command != "validate":
         return _run_plan(plan, directory, arguments)
     if plan.calls or plan.splits:

@@ -21,16 +21,28 @@ from handoff.wdl.terms import (
     Indexed,
     PairTerm,
     Term,
+    contains_files,
     list_paths,
 )
 
 
 class Access(IntEnum):
-    """How much of the Files in a value is read. The size of a task's file is in its record."""
+    """How much of the Files in a value is read. The size of a task's file is in its record.
+
+    PATH is for a String that a command may open. It reads the Files of calls whose whole value the String may contain.
+    """
 
     NAME = 0
     SIZE = 1
     CONTENT = 2
+    PATH = 3
+
+
+def _drops_paths(expression: Expr.Base) -> bool:
+    """A sample's name must not fetch the other members of its struct, and most uses of sub() only build a name."""
+    if isinstance(expression, Expr.Get):
+        return bool(expression.member) and not contains_files(expression.type)
+    return isinstance(expression, Expr.Apply) and expression.function_name == "sub"
 
 
 class Dependencies:
@@ -48,11 +60,11 @@ class Dependencies:
 
     def add_term(self, term: Term, access: Access, is_required: bool = True) -> None:
         if isinstance(term, Constant):
-            if access:
+            if access in (Access.SIZE, Access.CONTENT):
                 self.source_paths.update(list_paths(term.value))
         elif isinstance(term, CallOutput):
             self._add_input(f"{term.task_name}/{get_record_name(term.output_name)}", is_required)
-            if term.file_output and access == Access.CONTENT:
+            if term.file_output and access >= Access.CONTENT:
                 self.file_outputs.add(term.file_output)
                 self._add_input(term.file_output, is_required)
             elif term.file_output and access == Access.SIZE:
@@ -79,6 +91,8 @@ class Dependencies:
     def _add_expression(self, expression: Any, bindings: dict[str, Term], access: Access, is_required: bool) -> None:
         if isinstance(expression, Expr.Ident):
             self.add_term(bindings[expression.name], access, is_required)
+        elif access == Access.PATH and _drops_paths(expression):
+            access = Access.NAME
         elif isinstance(expression, Expr.Apply):
             if expression.function_name.startswith(("read_", "write_")):
                 access = Access.CONTENT

@@ -116,6 +116,7 @@ def _load_document(path: str) -> Tree.Document:
             if uri not in texts_by_url:
                 texts_by_url[uri] = read_url(uri).decode()
             source = Tree.ReadSourceResult(texts_by_url[uri], uri)
+        source = source._replace(source_text=source.source_text.removeprefix("\ufeff"))
         versions.update(re.findall(r"^\s*version\s+(\S+)", source.source_text, re.MULTILINE)[:1])
         return source
 

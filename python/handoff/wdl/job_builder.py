@@ -6,15 +6,17 @@ import graphlib
 import hashlib
 import os
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from WDL import Tree, Type
+from WDL import Expr, Tree, Type
 
 from handoff.job import Job
 from handoff.wdl.call_runner import EXIT_CODE_ATTRIBUTES
 from handoff.wdl.dependencies import Access, Dependencies
 from handoff.wdl.documents import make_error
+from handoff.wdl.folding import is_function_call
 from handoff.wdl.messages import (
     COMPLETION_OUTPUT,
     LAUNCH_SCRIPT,
@@ -70,6 +72,29 @@ def _make_definition(task: Tree.Task, has_unknown_memory: bool) -> TaskDefinitio
     )
 
 
+def _list_possible_paths(expression: Any) -> Iterator[str]:
+    """Yields the identifiers of `expression` that are outside of basename() and defined()."""
+    if isinstance(expression, Expr.Ident):
+        yield expression.name
+    elif not (is_function_call(expression, "basename") or is_function_call(expression, "defined")):
+        for child in expression.children:
+            yield from _list_possible_paths(child)
+
+
+def _is_text(wdl_type: Type.Base) -> bool:
+    return _is_text(wdl_type.item_type) if isinstance(wdl_type, Type.Array) else isinstance(wdl_type, Type.String)
+
+
+def _find_input_accesses(definition: TaskDefinition) -> dict[str, Access]:
+    expressions = [definition.command, *(item.expression for item in (*definition.declarations, *definition.outputs))]
+    path_names = {name for expression in expressions if expression for name in _list_possible_paths(expression)}
+    accesses = {}
+    for name, wdl_type, _ in definition.declarations:
+        text_access = Access.PATH if name in path_names and _is_text(wdl_type) else Access.NAME
+        accesses[name] = Access.CONTENT if contains_files(wdl_type) else text_access
+    return accesses
+
+
 def find_output_dependencies(plan: Plan, access: Access = Access.CONTENT) -> Dependencies:
     dependencies = Dependencies()
     for term in plan.outputs.values():
@@ -81,7 +106,7 @@ class _TaskTemplate(NamedTuple):
     """What the calls of one WDL task share."""
 
     definition_input: str
-    file_inputs: set[str]
+    input_accesses: dict[str, Access]
     file_output_types: dict[str, Type.Base]
 
 
@@ -106,7 +131,7 @@ class _JobBuilder:
         dependencies = Dependencies(call.context.gates)
         dependencies.inputs[template.definition_input] = True
         for name, term in call.inputs.items():
-            dependencies.add_term(term, Access.CONTENT if name in template.file_inputs else Access.NAME)
+            dependencies.add_term(term, template.input_accesses[name])
         return self._note_reads(dependencies)
 
     def find_split_dependencies(self, split: Split) -> Dependencies:
@@ -262,7 +287,7 @@ class _JobBuilder:
             definition = _make_definition(task, has_unknown_memory)
             self._templates[key] = _TaskTemplate(
                 self._add_message(encode_message(definition)),
-                {declaration.name for declaration in definition.declarations if contains_files(declaration.wdl_type)},
+                _find_input_accesses(definition),
                 {output.name: output.type for output in task.outputs if contains_files(output.type)},
             )
         return self._templates[key]

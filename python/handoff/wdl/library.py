@@ -24,13 +24,23 @@ _UNIT_SIZES = {"B": 1} | {
 
 
 def check_text(text: str) -> str:
-    """Raises if `text` has the value of a call's File, which is no path, and is replaced only while it is a File."""
+    """Raises if `text` has the value of a call's File, which is no path."""
     if CALL_FILE_PREFIX in text:
         value = re.split(r"[\s\"']", text[text.index(CALL_FILE_PREFIX) :], maxsplit=1)[0]
         raise ValueError(
-            f"the workflow has turned the File {value} into a String, which names no file; pass it as a File"
+            f"the workflow has built the String {value} from a File of a call, and it names no file that is "
+            "available here; declare that file as a File, or use basename()"
         )
     return text
+
+
+def rewrite_texts(value: Value.Base, rewrite: Callable[[str], str]) -> Value.Base:
+    """Applies `rewrite` to a String that has the value of a call's File, or to each such item of an array."""
+    if isinstance(value, Value.Array) and isinstance(value.type, Type.Array):
+        return Value.Array(value.type.item_type, [rewrite_texts(item, rewrite) for item in value.value])
+    return (
+        Value.String(rewrite(value.value)) if type(value) is Value.String and CALL_FILE_PREFIX in value.value else value
+    )
 
 
 def _get_unit_size(unit: str) -> int:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import os
 
-from handoff.wdl.library import FileAccess, Library, check_text
+from handoff.wdl.library import FileAccess, Library, check_text, rewrite_texts
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE, WRITTEN_FILES_DIRECTORY, OutputsAction, Request
 from handoff.wdl.records import Records
 from handoff.wdl.sandbox import Sandbox, describe_errors
@@ -14,10 +14,14 @@ from handoff.wdl.terms import Term, WorkflowError, evaluate_term
 
 
 def _format_outputs(outputs: dict[str, Term], library: Library, records: Records) -> bytes:
+    def translate_text(text: str) -> str:
+        return library.files.get_visible_path(text) if text in records.files else text
+
     values = {}
     for name, term in outputs.items():
         with describe_errors(f"output {name}"):
-            values[name] = library.files.make_visible(evaluate_term(term, library, records)).json
+            value = library.files.make_visible(evaluate_term(term, library, records))
+            values[name] = rewrite_texts(value, translate_text).json
             check_text(json.dumps(values[name]))
     return (json.dumps(values, indent=2) + "\n").encode()
 

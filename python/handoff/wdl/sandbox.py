@@ -8,13 +8,14 @@ from contextlib import contextmanager, suppress
 
 from WDL import Value
 
-from handoff.wdl.library import FileAccess, Library
+from handoff.wdl.library import CALL_FILE_PREFIX, FileAccess, Library
 from handoff.wdl.messages import Request
 from handoff.wdl.records import Records
 from handoff.wdl.terms import EVALUATION_ERRORS, Term, WorkflowError, describe_error, evaluate_term
 
 # Where a container has the sandbox; see docs/containers.md.
 _CONTAINER_ROOT = "/var/opt/handoff-task/work"
+_MAX_PATH_LENGTH = 4096
 
 
 @contextmanager
@@ -46,6 +47,7 @@ class Sandbox(FileAccess):
         self._file_outputs = set(request.file_outputs)
         self._input_directories: dict[str, str] = {}
         self._moved_paths: dict[str, str] = {}
+        self._values_by_stem: dict[str, list[str]] | None = None
         self._linked_paths: set[str] = set()
         self._library = Library(request.wdl_version, self)
 
@@ -81,6 +83,28 @@ class Sandbox(FileAccess):
             os.rename(source := self._find_input(value), path)
             self._moved_paths[source] = path
         return f"{self.visible_root}/{path}"
+
+    def translate_text(self, text: str) -> str:
+        """Translates each path in `text` that has the directory and the stem of a call's File in this sandbox.
+
+        That covers the File itself, its index and the prefix of both. The records of all inputs must have been read.
+        """
+        if self._values_by_stem is None:
+            self._values_by_stem = {}
+            for value in self.records.files:
+                if self.records.find_path(value, self._file_outputs):
+                    directory, name = os.path.split(value)
+                    stem = name[:1] + name[1:].partition(".")[0]
+                    self._values_by_stem.setdefault(f"{directory}/{stem}", []).append(value)
+        head, *tails = text.split(CALL_FILE_PREFIX)
+        parts = [head]
+        for part in (CALL_FILE_PREFIX + tail for tail in tails):
+            stems = (part[:length] for length in range(min(len(part), _MAX_PATH_LENGTH), 0, -1))
+            if values := next(filter(None, map(self._values_by_stem.get, stems)), None):
+                visible_paths = [self.get_visible_path(value) for value in values]
+                part = os.path.dirname(visible_paths[0]) + part.removeprefix(os.path.dirname(values[0]))
+            parts.append(part)
+        return "".join(parts)
 
     def store_file(self, source: str, target: str) -> None:
         """Makes the file `source` appear at `target` in out/."""
