@@ -104,6 +104,17 @@ The goal of 50 ms more than a TOML task was missed by 7 to 9 ms. We found only a
 modules. With their bytecode, as `pip` installs it, a call's CPU time on a busy machine fell from 83-89 ms to 70-76 ms (three alternating runs). The benchmark now caches
 bytecode, and has not been repeated on a quiet machine.
 
+The Debian package had no bytecode, and now compiles it when it is installed. These are the median CPU times of the runner's start, over 60 alternating runs on a busy machine:
+
+| Variant | ms | Used |
+|---|---|---|
+| Without bytecode for `handoff.wdl` | 65.4 | |
+| With it | 52.3 | Yes |
+| With it, and no garbage collection | 49.1 | Yes, during the imports |
+| With it, and `-S` | 51.4 | No: the job would have to name miniwdl's directory |
+| With it, and `-I` | 52.8 | No |
+| An interpreter that imports nothing | 16.8 | |
+
 A call still starts an interpreter. Compiling simple calls to Bash would avoid that, but the rendering of commands and the rules for outputs would then exist twice.
 
 The example's peak disk use is no lower than miniwdl's. We have not measured why, nor a cohort that exceeds the disks.

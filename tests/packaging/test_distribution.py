@@ -109,7 +109,9 @@ def test_upgrade_keeps_units_enabled_and_removal_disables_them(tmp_path):
     enabled_units = root / "etc/systemd/system/multi-user.target.wants"
     install_package(root)
     assert len(list(enabled_units.glob("*"))) == 2
+    assert list(root.rglob("runner.*.pyc"))
     run_dpkg(root, "--remove", "handoff")
+    assert not (root / "usr/lib/python3/dist-packages/handoff").exists()
     assert list(enabled_units.glob("*")) == []
 
 

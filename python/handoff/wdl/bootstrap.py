@@ -4,6 +4,7 @@ A plain `import WDL` takes 150 ms, because it loads the parser, asyncio and logg
 this script skips the packages' __init__.py, and defers the modules that few tasks use. See journal/wdl-front-end.md.
 """
 
+import gc
 import os
 import sys
 from importlib import import_module
@@ -51,9 +52,12 @@ def _prepare_imports() -> None:
 
 if __name__ == "__main__":
     del sys.path[0]  # The modules beside this script must not hide those of the standard library.
+    gc.disable()  # The objects of the imports live until the exit, so collections would only take time.
     _prepare_imports()
     from handoff.wdl.runner import run_task
 
+    gc.freeze()
+    gc.enable()
     exit_code = run_task(sys.argv[1], sys.argv[2:])
     sys.stderr.flush()
     os._exit(exit_code)  # The interpreter's own cleanup takes some milliseconds.
