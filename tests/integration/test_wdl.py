@@ -255,16 +255,19 @@ def test_files_as_strings(tmp_path):
           Sample sample = Sample {{ name: "S1", reads: echo.out }}
           call read as direct {{ input: text = path, texts = shard.out }}
           call read as derived {{ input: text = sub(echo.out, "txt$", "txt.idx"), files = [echo.index] }}
+          call read as sibling {{
+            input: text = sub(echo.out, "txt$", "txt.idx"), files = [echo.out + ".idx", sub(echo.out, "$", ".idx")]
+          }}
           call read as joined {{ input: text = "-- " + sep(" ", shard.out) }}
           call read as source {{ input: text = prefix + ".fai" }}
           call count {{ input: name = sample.name + basename(sub(echo.out, "txt$", "bai")), path = echo.out }}
           output {{
-            Array[String] lines = [direct.out, derived.out, joined.out, source.out, count.out]
+            Array[String] lines = [direct.out, derived.out, sibling.out, joined.out, source.out, count.out]
             String result = echo.out
           }}
         }}"""
     outputs = run_workflow(tmp_path, text, {"main.reference": "ref.fa"}, "--max-scatter", "3")
-    assert outputs["main.lines"] == ["default s0 s1", "index", "s0 s1", "fai", "S1out.bai out.txt 0"]
+    assert outputs["main.lines"] == ["default s0 s1", "index", "index", "s0 s1", "fai", "S1out.bai out.txt 0"]
     assert Path(outputs["main.result"]).read_text() == "default\n"
 
 

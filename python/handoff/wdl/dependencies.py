@@ -30,12 +30,14 @@ class Access(IntEnum):
     """How much of the Files in a value is read. The size of a task's file is in its record.
 
     PATH is for a String that a command may open. It reads the Files of calls whose whole value the String may contain.
+    SIBLINGS is for a File whose path is built from another, so that it may be any File output of the same call.
     """
 
     NAME = 0
     SIZE = 1
     CONTENT = 2
     PATH = 3
+    SIBLINGS = 4
 
 
 def _drops_paths(expression: Expr.Base) -> bool:
@@ -43,6 +45,11 @@ def _drops_paths(expression: Expr.Base) -> bool:
     if isinstance(expression, Expr.Get):
         return bool(expression.member) and not contains_files(expression.type)
     return isinstance(expression, Expr.Apply) and expression.function_name == "sub"
+
+
+def _builds_text(expression: Expr.Base) -> bool:
+    is_text_function = isinstance(expression, Expr.Apply) and expression.function_name in ("sub", "_add")
+    return is_text_function or isinstance(expression, Expr.String)
 
 
 class Dependencies:
@@ -57,16 +64,19 @@ class Dependencies:
         self.file_outputs: set[str] = set()
         self.sized_outputs: set[str] = set()
         self.source_paths: set[str] = set()
+        self.sibling_reads: dict[tuple[str, bool], None] = {}  # Each key is a task and whether it is required.
 
     def add_term(self, term: Term, access: Access, is_required: bool = True) -> None:
         if isinstance(term, Constant):
-            if access in (Access.SIZE, Access.CONTENT):
+            if access not in (Access.NAME, Access.PATH):
                 self.source_paths.update(list_paths(term.value))
         elif isinstance(term, CallOutput):
             self._add_input(f"{term.task_name}/{get_record_name(term.output_name)}", is_required)
             if term.file_output and access >= Access.CONTENT:
                 self.file_outputs.add(term.file_output)
                 self._add_input(term.file_output, is_required)
+                if access == Access.SIBLINGS:
+                    self.sibling_reads[term.task_name, is_required] = None
             elif term.file_output and access == Access.SIZE:
                 self.sized_outputs.add(term.file_output)
         elif isinstance(term, Coercion):
@@ -93,6 +103,8 @@ class Dependencies:
             self.add_term(bindings[expression.name], access, is_required)
         elif access == Access.PATH and _drops_paths(expression):
             access = Access.NAME
+        elif access == Access.CONTENT and _builds_text(expression):
+            access = Access.SIBLINGS
         elif isinstance(expression, Expr.Apply):
             if expression.function_name.startswith(("read_", "write_")):
                 access = Access.CONTENT

@@ -7,6 +7,7 @@ import hashlib
 import os
 import sys
 from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -126,12 +127,22 @@ class _JobBuilder:
         self._templates: dict[tuple[int, bool], _TaskTemplate] = {}
         self._note_reads(self._delivered)
 
+    @cached_property
+    def _calls_by_name(self) -> dict[str, Call]:
+        return {call.context.task_name: call for call in self._plan.calls}
+
     def find_call_dependencies(self, call: Call) -> Dependencies:
         template = self._get_template(call)
         dependencies = Dependencies(call.context.gates)
         dependencies.inputs[template.definition_input] = True
         for name, term in call.inputs.items():
             dependencies.add_term(term, template.input_accesses[name])
+        for task_name, is_required in dependencies.sibling_reads:
+            producer = self._calls_by_name.get(task_name)
+            for output in producer.task.outputs if producer else ():
+                if isinstance(output.type, Type.File):
+                    term = CallOutput(task_name, output.name, f"{task_name}/{output.name}", output.type.optional)
+                    dependencies.add_term(term, Access.CONTENT, is_required)
         return self._note_reads(dependencies)
 
     def find_split_dependencies(self, split: Split) -> Dependencies:

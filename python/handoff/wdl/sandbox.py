@@ -129,4 +129,6 @@ class Sandbox(FileAccess):
     def _find_input(self, value: str) -> str:
         if name := self._source_files.get(value) or self.records.find_path(value, self._file_outputs):
             return self._moved_paths.get(f"in/{name}", f"in/{name}")
-        raise WorkflowError(f"path={value!r} is neither an input file of the workflow nor a File output of a call")
+        raise WorkflowError(
+            f"path={value!r} is neither an input file of the workflow nor a File output that this task gets"
+        )
