@@ -178,5 +178,31 @@ The last row also made `joint` with losses 3 to 4% slower. The run without fault
 ## The third question: was that loss real?
 
 Neither the simulator nor one machine shows the 4 to 8%, and the new code always ran first. Since then valuable copies go first, and probes on busy links no longer teach
-false zones. So, on the same 32 machines with 0.5.0 first and three seeds: is the tuned code still slower, and how far is it from 1.10 times its own run without faults if
+false zones. So, on 32 machines again and with 0.5.0 first: is the tuned code still slower, and how far is it from 1.10 times its own run without faults if
 each lost worker returns after 10 s with an empty disk? The answer decides whether the run on 400 machines is worth its cost yet.
+
+### The answer: equal within the noise
+
+Commit `b0b36542`, with the same times of the faults as above. Every result was verified, and no worker kept a file. 0.5.0 ran first, except in the second pair of `joint`.
+
+| Workload | Seconds: new | 0.5.0 | Moved, GB: new | 0.5.0 | Reruns: new | 0.5.0 |
+|---|---|---|---|---|---|---|
+| `joint` on 16 | 18.8, 21.0, 17.7 | 21.7, 20.8, 19.4 | 16.2, 17.0, 15.5 | 17.8, 17.1, 15.3 | 0 | 0 |
+| Half of `full` on 32 | 133, 127 | 137, 134 | 277, 274 | 285, 278 | 0 | 0 |
+| The same with the losses | 160, 145 | 160, 151 | 325, 293 | 311, 311 | 885, 960 | 1,157, 895 |
+
+In ten of the eleven pairs on both clusters the version that ran second was faster, whichever it was. So neither the earlier loss nor this gain is shown, and a comparison on
+these machines must alternate the order too. The cause was not traced. I planned a third seed of `full`, and left it out because it could not change the answer.
+
+With losses the new code takes 1.21 and 1.14 times its own run without them, and misses the goal of 1.10. It writes 25% more bytes, as 0.5.0 does within the noise.
+
+| Use of the cores without faults, % in two runs | New | 0.5.0 |
+|---|---|---|
+| Tasks | 10.0, 10.6 | 9.9, 10.3 |
+| Worker | 25.9, 26.0 | 25.9, 25.8 |
+| Network tunnel | 17.3, 17.5 | 17.1, 17.3 |
+| Kernel, other programs and the host | 38.9, 39.0 | 39.4, 39.1 |
+| Waiting | 7.9, 7.0 | 7.7, 7.6 |
+
+Nothing in this table has moved, so a run on 400 machines would not reach 0.80 of 0.5.0 by these means. What may still gain there are the larger plans and the homes that survive a
+failover, which 32 workers do not need. Both clusters together cost 23 core-hours.
