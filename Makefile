@@ -26,6 +26,8 @@ FAULT_TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) / 6 + 8 )))
 SUITE_JOBS ?= $(shell echo $$(( $(CPU_COUNT) >= 16 ? 4 : 1 )))
 # The Slurm suite waits for five allocations of a minute each, so it starts first and runs only without sanitizers.
 SUITES := $(if $(SANITIZER),,slurm-suite) unit-suite process-suite fault-suite
+# 1,000 workers must reconnect within their leases, which needs several CPUs that no other suite competes for.
+EXCLUSIVE_TESTS := tests/integration/test_mass_restart.py
 
 export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
 export PYTHONDONTWRITEBYTECODE := 1
@@ -66,6 +68,7 @@ test-dependencies:
 
 test: test-dependencies all
 	$(MAKE) --jobs $(SUITE_JOBS) --keep-going --output-sync --no-print-directory RUNS_SUITES=1 $(SUITES)
+	$(PYTEST) --numprocesses 0 $(EXCLUSIVE_TESTS)
 
 unit-suite:
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
@@ -73,7 +76,8 @@ unit-suite:
 # All builds share the duration files, so a run without sanitizers orders the runs with them.
 process-suite:
 	$(PYTEST) --numprocesses $(PROCESS_TEST_JOBS) --duration-file=build/$@.json \
-	  --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs --ignore tests/slurm tests
+	  --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs --ignore tests/slurm \
+	  --ignore $(EXCLUSIVE_TESTS) tests
 
 slurm-suite:
 	$(PYTEST) --numprocesses 2 --dist loadfile tests/slurm

@@ -9,14 +9,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from emulated_cluster import EmulatedCluster
-from harness import has_sanitizer
 
 WORKER_COUNT = 1000
-# A sanitizer makes each object several times as expensive.
-OUTPUT_COUNT = 30 if has_sanitizer() else 100
+OUTPUT_COUNT = 100
 OUTPUT_BYTES = 1000
 # Past the TLS handshake and inside a Hello, which lists each of a task's outputs with more than 30 bytes.
-CUT_OFFSET_BYTES = 1000 if has_sanitizer() else 2000
+CUT_OFFSET_BYTES = 2000
 
 
 class CuttingProxy:
