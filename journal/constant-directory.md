@@ -51,3 +51,8 @@ a load of about 60, where single runs differed by up to 14% and the wall times b
 | `install -d -m700 out out/x`, whose sandbox cannot be reused, as root | 20.7 | 25.0 |
 
 So a new namespace costs about 1 ms. A task pays that if its predecessor in the sandbox has failed or has run for over a second.
+
+## What the default costs
+
+A reviewer (a model) named two wrong results with exit code 0: a script that hides `docker run -v $PWD:...` reads an empty directory, and tasks that derive a shared scratch name
+from `$PWD` collide. The second follows from any constant path. The first could fail instead, if the path lay where the daemon cannot create it; that was not built.

@@ -108,3 +108,17 @@ The whole gain there is one pipeline, and four took 3 to 12% longer. A backup ke
 | Backups from a hazard of 1%, and with any idle slot | 1.46 against 1.45 |
 
 Packing long tasks onto few workers was not built, because it gains only 2% even in the list scheduler.
+
+## The final policy on real processes
+
+Seeds 301 to 303 alternated with 0.5.0 on 32 cores, which the five nights shared. Every finished run was verified. The host withheld CPU time from the new code's second run.
+
+| Night | Now | 0.5.0 | Reruns now |
+|---|---|---|---|
+| `spot` | 1.117, 1.226, 1.223 | 1.521, unfinished at 1.73, 1.646 | 71, 506, 620 |
+| `zone` | 1.136, 1.189, 1.146 | 1.324, 1.332, 1.314 | 361, 307, 436 |
+| `notice` | 1.101, 1.147, 1.133 | 1.109, 1.116, 1.124 | 0 |
+| `staggered` | 1.106, 1.152, 1.109 | 1.134, 1.150, 1.136 | 0 |
+| `steady` | 1.086, 1.118, 1.079 | 1.108, 1.103, 1.086 | 0 |
+
+`spot` and `notice` miss their goals. Before this tuning, three other seeds of `spot` took 1.16 to 1.20, so a regression is possible. It was not traced.

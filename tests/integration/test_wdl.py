@@ -229,6 +229,26 @@ def test_string_that_names_no_available_file_fails(tmp_path, use):
     assert "the workflow has built the String /handoff-call/main.echo/out." in error
 
 
+@pytest.mark.parametrize(
+    "use",
+    [
+        "output { String s = first.path }",
+        "output { Pair[Int, String] pair = first.pair }",
+        "call name as second { input: text = first.path, own = other.out }",
+    ],
+)
+def test_path_of_another_calls_input_fails(tmp_path, use):
+    """In `second`, that path would name its own input, which has the same basename."""
+    text = f"""version 1.1 {ECHO_TASK}
+        task name {{
+          input {{ String text  File? own }}
+          command <<< cat ~{{text}} >>>
+          output {{ String path = text  Pair[Int, String] pair = (1, text) }}
+        }}
+        workflow main {{ call echo  call echo as other  call name as first {{ input: text = echo.out }}  {use} }}"""
+    assert "the workflow has built the String /handoff-call/main.first/" in run_workflow(tmp_path, text, exit_code=1)
+
+
 def test_files_as_strings(tmp_path):
     (tmp_path / "ref.fa").write_text("ref\n")
     (tmp_path / "ref.fa.fai").write_text("fai\n")

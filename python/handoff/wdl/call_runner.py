@@ -191,13 +191,25 @@ class CallRunner:
         elif is_directory is not None and isinstance(value, Value.Null):
             open(f"out/{name}", "wb").close()
 
+    def _mark_input_paths(self, value: Value.Base) -> None:
+        """Gives a String that is a path of this call's inputs its stable value, which check_text refuses.
+
+        In another call, the path itself would name that call's own input.
+        """
+        if type(value) is Value.String and value.value.startswith(f"{self._sandbox.visible_root}/inputs/"):
+            value.value = self._get_stable_value(value.value)
+        for child in value.children:
+            self._mark_input_paths(child)
+
     def _store_output(self, output: Declaration, record: Record) -> None:
         value = Value.rewrite_paths(
             self._evaluate_declaration(output), lambda file: os.path.join(self._work_directory, file.value)
         )
         value = _drop_missing_files(value, output.wdl_type, self._files)
         self._environment = self._environment.bind(output.name, value)
-        record.values[output.name] = Value.rewrite_paths(value, lambda file: self._get_stable_value(file.value))
+        stable_value = Value.rewrite_paths(value, lambda file: self._get_stable_value(file.value))  # A deep copy.
+        self._mark_input_paths(stable_value)
+        record.values[output.name] = stable_value
         self._store_files(output.name, value, record)
         for index, item in enumerate(value.value if isinstance(value, Value.Array) else []):
             if (name := get_item_output(output.name, index)) in self._action.file_outputs:
