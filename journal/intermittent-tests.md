@@ -169,5 +169,6 @@ late-worker test if an awaited worker is lost after a quarter. They take 12 s lo
 |---|---|---|
 | `test_mass_restart.py`, under TSan | [The product and the emulator](bug-handshake-overload.md) | Both are changed |
 | `test_mass_restart.py`, under ASan | Beside the other suites, the scheduler got about a sixth of a CPU, and 737 workers had not reconnected through the test's proxy after 26 s. They were declared lost. The emulator and the proxy were as short of CPU time, and are the likely cause: with only the scheduler stopped for 100 of every 104 ms, one run without a sanitizer lost no worker. A reviewer (a model) judged the fix less strict, because the test no longer runs under load | It runs alone after the suites, with its limits unchanged and its full workload in every build |
+| `test_takeover_keeps_the_tasks_whose_entries_are_declared_later`, once under ASan | A forked reader of external files did not report for 10 s. The likely cause is a fork while the thread of the client's notice was starting and held a lock of the sanitizer's allocator. 1,374 further runs did not show it | The client waits until that thread sleeps |
 | Any bucket test of `tests/faults`, after one of `tests/integration` in the same process | Each suite entered a new network namespace, and the session's MinIO stayed in the first | A process enters one only once |
 | `test_limit_holds_while_the_event_loop_gets_no_cpu_time`, once under TSan at a load of 60 | The task's process stayed until the event loop continued. The likely cause is that the test stopped the loop while that held a lock | It stops the loop only in `epoll_wait` |

@@ -111,3 +111,18 @@ A profile of `spot` showed a tenth of the time in the system's allocator, and mo
 product's allocator, and a scan is one merge of two sorted lists. Neither changes a decision. With the changes above, three nights of `spot` took 73, 73 and 55 CPU seconds
 instead of 93, 98 and 68, and `steady` 28 instead of 41, on a machine with a load of about 100. So `spot` still misses the goal of a minute there. `staggered` takes
 about 130 s, nearly half of it in the planner's search.
+
+## The standard workloads on real processes
+
+Seeds 301 to 305 alternated with 0.5.0 on 32 cores, and 0.5.0 ran first. The host withheld more CPU time from the new code, 51 s against 18 s in all. Every run was verified.
+
+| `run_benchmark.py`, seconds | Now | 0.5.0 | Ratio of medians |
+|---|---|---|--:|
+| `control --workers 8` | 1.23, 1.34, 1.62, 1.35, 1.20 | 1.27, 1.20, 2.08, 1.25, 1.26 | **1.06** |
+| `joint --link-rate 100` | 7.5, 8.9, 8.7, 8.1, 9.2 | 7.4, 8.1, 8.0, 7.5, 8.2 | **1.09** |
+| `full --link-rate 100` | 14.8, 17.1, 16.0, 17.2, 13.7 | 13.4, 14.4, 15.1, 15.0, 13.7 | **1.11** |
+| `large-objects --link-rate 100` | 8.1, 11.5, 9.3, 11.7, 9.0 | 8.2, 11.0, 9.8, 12.1, 9.1 | 0.95 |
+| `fleet --workers 8 --link-rate 100` | 4.1, 4.6, 3.8, 4.5, 4.5 | 4.1, 4.9, 3.9, 4.5, 3.5 | **1.11** |
+
+Four exceed the limit of 1.03, and `joint` and `full` were slower with every seed. `full` also moved more, 0.29 bytes per byte against 0.24 by the medians. The simulator shows none of this,
+and the change that causes it has not been looked for.

@@ -6,9 +6,10 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <condition_variable>
+#include <future>
 
 #include "base/file.h"
-#include "base/sleep.h"
 #include "base/units.h"
 #include "cli/printer.h"
 
@@ -150,9 +151,20 @@ void ProgressDisplay::log_status(const pb::JobStatus& status) {
 }
 
 std::jthread schedule_notice(std::string message) {
-  return std::jthread([message = std::move(message)](const std::stop_token& stop) {
-    if (sleep_unless_stopped(stop, 2 * kSecond)) print_notice(message);
-  });
+  // The caller may fork. A thread that still starts or allocates can hold a lock that the child would then wait for.
+  std::promise<void> is_waiting;
+  const std::future<void> has_started = is_waiting.get_future();
+  std::jthread thread(
+      [message = std::move(message), is_waiting = std::move(is_waiting)](const std::stop_token& stop) mutable {
+        std::mutex mutex;
+        std::condition_variable_any condition;
+        std::unique_lock lock(mutex);
+        is_waiting.set_value();
+        condition.wait_for(lock, stop, std::chrono::seconds(2), [] { return false; });
+        if (!stop.stop_requested()) print_notice(message);
+      });
+  has_started.wait();
+  return thread;
 }
 
 }  // namespace handoff
