@@ -206,3 +206,14 @@ With losses the new code takes 1.21 and 1.14 times its own run without them, and
 
 Nothing in this table has moved, so a run on 400 machines would not reach 0.80 of 0.5.0 by these means. What may still gain there are the larger plans and the homes that survive a
 failover, which 32 workers do not need. Both clusters together cost 23 core-hours.
+
+## The questions for release 0.6.0
+
+Each needs machines with their own core, disk and link, because on one machine a moved byte costs a tenth of the CPU time, and all workers share one disk.
+
+| Machines | Question | Goal |
+|---|---|---|
+| 16 | Is `joint` slower than with 0.5.0, as it was by 6% on one machine? How does it compare with TaskVine when two workers lose power? | No slower; three times TaskVine's speed with the losses |
+| 32 | What does it cost half of `full` to write every merge to object storage? Exports have run only over loopback | 1.05 times the run without those results |
+| The same 32 | What do five lost workers and a lost leader cost? These runs rehearse the next | 1.10 times the run without faults |
+| 400 | Does the release finish `full` with the faults of [the first run](#the-run), with correct results and empty disks? Do its larger plans, and homes that survive a failover, gain what 32 workers cannot show? One run, beside one of 0.5.0 | 0.80 of 0.5.0 |
