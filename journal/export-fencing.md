@@ -40,6 +40,30 @@ any name. NFS itself was not tested.
 Journaling the upload ids in the scheduler would save the intent and two listings within one job. It was not built: the next job, perhaps on
 another cluster, needs the intents anyway.
 
+## Stalled clients
+
+A submit removed an outdated summary with a plain read, write and delete between its two epochs. Stalled before the delete, it removed the
+summary of a job that had finished meanwhile.
+
+| Option | Result |
+|---|---|
+| Check the epoch just before the delete | Not built. The stall can follow the check |
+| A conditional delete | Not built. Equal bytes have an equal ETag, and `unlink` has no condition |
+| Let the job's first export remove it | Not built. It needs a scheduler change, and until a worker exists the old summary stays beside a submitted job |
+| **The client runs the export procedure with absent results** | Chosen. It has the staging directory and the half lease of every other export. It writes no receipt, which a replay would take for a result |
+
+The rule is now that a client writes only objects named after its own epoch, deletes only records of lower epochs, and changes a result only
+by an export. Reading every client write against it found four more holes:
+
+| Hole | Fix |
+|---|---|
+| A submit aborted lower exports only if the last job's receipts were outstanding, so it would have missed a stalled client's intent | It always does. That costs up to four more listings per update |
+| A successor waited for a lease only if the aborted intent had uploads. An export of absent results has none, and still deletes keys; this held for workers too | It waits after any intent in S3 |
+| `definitions` was read, extended and written back, so a stalled client dropped later lines. Only the explanations of a resume suffered | One object per epoch |
+| A collector of another cluster went on writing after its directory had become a `file://` URL. It replaced the newer result, and exited with 0 | It looks for an epoch under the metadata lock before each delivery, and a submit takes that lock once after its first epoch |
+
+A stalled client can still abort a later export's upload through a marker's paths. That export is ordered again, so it costs only time.
+
 ## Uploads that no intent names
 
 An upload starts before the intent that names it. In a job with 120 results and five killed or paused workers, 2 to 7 uploads were left

@@ -213,11 +213,12 @@ absl::StatusOr<bool> prepare_url(const CommonArguments& common, const JobArgumen
   if (absl::IsAlreadyExists(status)) return false;
   HANDOFF_RETURN_IF_ERROR(status);
   HANDOFF_RETURN_IF_ERROR(plan_submit(common, arguments, /*other_claims=*/{}, prepared));
-  for (const std::string& path : list_results(*job.graph)) {
-    // The job is about to replace the results that an earlier summary describes.
-    if (is_summary_result(path) && std::ranges::count(prepared.resumed.kept_results, path) == 0)
-      HANDOFF_RETURN_IF_ERROR(store.remove_file_result(path, arguments.discards_replaced));
-  }
+  // The job is about to replace the results that an earlier summary describes.
+  std::vector<std::string> summary_paths = list_results(*job.graph);
+  std::erase_if(summary_paths, [&](const std::string& path) {
+    return !is_summary_result(path) || std::ranges::count(prepared.resumed.kept_results, path) != 0;
+  });
+  HANDOFF_RETURN_IF_ERROR(store.remove_summary(std::move(summary_paths), prepared.token, arguments.discards_replaced));
   const bool runs_tasks = prepared.resumed.kept_task_count == 0 || prepared.resumed.remaining_task_count > 0;
   HANDOFF_RETURN_IF_ERROR(store.commit_update(shorten_token(prepared.token), definition_digest, runs_tasks));
   HANDOFF_ASSIGN_OR_RETURN(prepared.resumed.job.graph, add_results_url(*job.graph, store.get_location(),

@@ -201,6 +201,7 @@ absl::Status ResultDirectory::replace_targets(std::span<const StagedResult> resu
     if (!discards_replaced_) return replaced_files->move_aside(result.path);
     return result.record.content.is_absent ? replaced_files->remove_entry(result.path) : absl::OkStatus();
   };
+  HANDOFF_RETURN_IF_ERROR(check_no_exports(directory_));
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
   if (!claim_.is_held()) return describe_lost_claim(directory_, job_.job);
   HANDOFF_RETURN_IF_ERROR(

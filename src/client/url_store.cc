@@ -9,6 +9,8 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "client/receipt_replay.h"
+#include "job/summary_task.h"
+#include "storage/exporter.h"
 #include "storage/url.h"
 
 namespace handoff {
@@ -17,6 +19,20 @@ namespace {
 constexpr size_t kReadThreadCount = 8;
 // How long a request that a superseded export has sent may still take effect. It equals the default lease.
 constexpr TimeUs kAbortDelayUs = 10 * kSecond;
+
+absl::Status describe_concurrent_submit(const std::string& url) {
+  return absl::AlreadyExistsError(fmt::format("another command is submitting a job for {}; run this one again", url));
+}
+
+// Requires an epoch at `url`, which may have been a results directory. A collector looks for epochs while it holds the
+// metadata lock, so none changes a result after this call.
+absl::Status wait_for_collectors(const std::string& url) {
+  HANDOFF_ASSIGN_OR_RETURN(const Url parsed, parse_url(url));
+  const std::filesystem::path directory = parsed.path;
+  if (parsed.scheme != UrlScheme::kFile || !has_entry(directory / kMetadataDirectoryName / "lock"))
+    return absl::OkStatus();
+  return lock_metadata(directory).status();
+}
 
 }  // namespace
 
@@ -109,9 +125,7 @@ absl::Status UrlStore::create_epoch(const State& state) {
       "{}epoch\t{:016x}\t{}\t{:016x}\t{:016x}\t{:d}\tend\n{}", kManifestHeader, generate_random_id(), state.job.epoch,
       state.job.token, state.job.definition_digest, state.has_receipts, std::string_view(lines_).substr(stored_bytes_));
   const absl::Status status = location_.create_epoch(epoch_ + 1, text);
-  if (absl::IsAlreadyExists(status))
-    return absl::AlreadyExistsError(
-        fmt::format("another command is submitting a job for {}; run this one again", url_));
+  if (absl::IsAlreadyExists(status)) return describe_concurrent_submit(url_);
   HANDOFF_RETURN_IF_ERROR(status);
   ++epoch_;
   state_ = state;
@@ -143,33 +157,26 @@ absl::Status UrlStore::read_receipts(std::span<const pb::JobStatus> jobs, Manife
 
 absl::Status UrlStore::begin_update(std::span<const pb::JobStatus> jobs, Manifest* manifest) {
   HANDOFF_RETURN_IF_ERROR(create_epoch(state_));
-  std::vector<pb::ExportReceipt> receipts;
-  if (state_.has_receipts) {
-    HANDOFF_ASSIGN_OR_RETURN(receipts, location_.abort_lower_exports(epoch_, kAbortDelayUs, state_.job.epoch));
-  }
+  HANDOFF_RETURN_IF_ERROR(wait_for_collectors(url_));
+  // Even if no job has exported since the last update, a stalled client may be removing a summary.
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExportReceipt> receipts,
+                           location_.abort_lower_exports(epoch_, kAbortDelayUs, state_.job.epoch));
   apply_receipts(receipts, jobs, manifest);
   return absl::OkStatus();
 }
 
-absl::Status UrlStore::remove_file_result(std::string_view path, bool discards) {
-  const std::string url = locate_result(path);
-  const absl::StatusOr<ObjectInfo> info = storage_->stat_object(url);
-  if (absl::IsNotFound(info.status()) || (info.ok() && info->is_directory)) return absl::OkStatus();
-  HANDOFF_RETURN_IF_ERROR(info.status());
-  if (!discards) {
-    HANDOFF_ASSIGN_OR_RETURN(const std::string contents, storage_->read_object(url));
-    HANDOFF_RETURN_IF_ERROR(
-        storage_->write_object(locate_metadata(fmt::format("replaced/epoch-{}/{}", epoch_, path)), contents));
-  }
-  return storage_->remove_objects({&url, 1});
+absl::Status UrlStore::remove_summary(std::vector<std::string> paths, const std::string& job_token, bool discards) {
+  if (paths.empty()) return absl::OkStatus();
+  const absl::Status status = remove_results(
+      *storage_, {url_, epoch_, std::string(kSummaryTaskName), std::move(paths), job_token, discards}, kAbortDelayUs);
+  return absl::IsAborted(status) ? describe_concurrent_submit(url_) : status;
 }
 
 absl::Status UrlStore::commit_update(uint64_t token, uint64_t definition_digest, bool may_export) {
-  const bool had_receipts = state_.has_receipts;
   HANDOFF_RETURN_IF_ERROR(
       create_epoch(token == 0 ? State{state_.job} : State{{epoch_ + 1, token, definition_digest}, may_export}));
   // Receipts that stay are ignored, and a later update removes them.
-  if (had_receipts) location_.remove_receipts(epoch_ - 1).IgnoreError();
+  location_.remove_receipts(epoch_ - 1).IgnoreError();
   return absl::OkStatus();
 }
 
@@ -185,11 +192,19 @@ absl::Status UrlStore::append_lines(Manifest* manifest, absl::FunctionRef<std::s
 }
 
 std::string UrlStore::read_definitions() {
-  return storage_->read_object(locate_metadata(kDefinitionsName)).value_or("");
+  // The file of a former results directory has no epoch in its name, and so comes first.
+  std::vector<ObjectInfo> objects = storage_->list_objects(locate_metadata(kDefinitionsName), {.is_recursive = false})
+                                        .value_or(std::vector<ObjectInfo>());
+  std::ranges::stable_sort(objects, {}, [](const ObjectInfo& object) { return object.name.size(); });
+  std::vector<std::string> texts(objects.size());
+  run_in_parallel(objects.size(), kReadThreadCount, [&](size_t index) {
+    texts[index] = storage_->read_object(locate_metadata(objects[index].name)).value_or("");
+  });
+  return fmt::to_string(fmt::join(texts, ""));
 }
 
 absl::Status UrlStore::append_definitions(std::string_view text) {
-  return storage_->write_object(locate_metadata(kDefinitionsName), read_definitions().append(text));
+  return storage_->write_object(locate_metadata(fmt::format("{}-{}", kDefinitionsName, epoch_)), text);
 }
 
 absl::StatusOr<std::vector<std::optional<ResultStamp>>> UrlStore::read_versions(const std::vector<std::string>& paths) {

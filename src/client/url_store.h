@@ -22,6 +22,9 @@ struct ExportingJob {
 // first one stops every earlier export, and the second one has the lines that the writer has added since. So the
 // results cannot change while it compares them, and of two concurrent writers at most one commits.
 //
+// A client may stall at any point. So it writes only objects that are named after its own epoch, deletes only the
+// records of lower epochs, and changes a result only through remove_results of exporter.h.
+//
 // In these methods, `jobs` are those that the scheduler lists, of which only the last exporting job matters.
 class UrlStore final : public ResultStore {
  public:
@@ -37,8 +40,9 @@ class UrlStore final : public ResultStore {
   // Stops the exports of all earlier jobs, and adds their receipts to `manifest`. Returns kAlreadyExists if another
   // client has created an epoch since `open`.
   absl::Status begin_update(std::span<const pb::JobStatus> jobs, Manifest* manifest);
-  // Requires begin_update. Moves the small file at `path`, if any, to .handoff/replaced/, or `discards` it.
-  absl::Status remove_file_result(std::string_view path, bool discards);
+  // Requires begin_update. Moves the results of the summary task at `paths` to .handoff/replaced/, or `discards` them.
+  // Returns kAlreadyExists if another client has begun an update meanwhile, whose results then stay unchanged.
+  absl::Status remove_summary(std::vector<std::string> paths, const std::string& job_token, bool discards);
   // Requires begin_update, and makes the lines since then durable. A job with a `token` other than 0 becomes the last
   // one, and has get_epoch(). Returns kAlreadyExists if another client has begun an update meanwhile.
   absl::Status commit_update(uint64_t token = 0, uint64_t definition_digest = 0, bool may_export = false);
@@ -50,6 +54,7 @@ class UrlStore final : public ResultStore {
   // The lines stay in memory until commit_update.
   absl::Status append_lines(Manifest* manifest, absl::FunctionRef<std::string()> format_lines) override;
   std::string read_definitions() override;
+  // Requires begin_update, and may be called once after it.
   absl::Status append_definitions(std::string_view text) override;
   absl::StatusOr<std::vector<std::optional<ResultStamp>>> read_versions(const std::vector<std::string>& paths) override;
   absl::StatusOr<std::vector<bool>> compare_contents(const std::vector<std::string>& paths,

@@ -110,9 +110,8 @@ absl::Status abort_intents(Storage& storage, std::string_view results_url, std::
     return is_s3 ? abort_s3_export(storage, results_url, record.intent())
                  : abort_file_export(results_url, id, record.intent());
   }));
-  const auto has_uploads = [](const StoredRecord* stored) { return !stored->record.intent().uploads().empty(); };
-  if (is_s3 && std::ranges::any_of(intents, has_uploads))
-    sleep_unless_stopped(CancellationScope::get_token(), lease_us);
+  // An intent without uploads may have sent a deletion.
+  if (is_s3) sleep_unless_stopped(CancellationScope::get_token(), lease_us);
   for (StoredRecord* stored : intents) stored->record.Clear();
   return read_records(storage, results_url, records);
 }

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "storage/deadline_scope.h"
+#include "storage/retry.h"
 #include "storage/staged_export.h"
 #include "storage/storage_errors.h"
 
@@ -17,25 +18,29 @@ class ExportProcedure {
     intent_.set_backup_name(fmt::format("{:016x}", hash_bytes(context_.order.receipt().job_token()).low));
   }
 
-  // An export writes its marker and its intent before it lists the others, and so does a submit with its epoch. Of two
-  // that race, at least one therefore sees the other.
-  absl::StatusOr<pb::ExportReceipt> run_steps() {
+  // Returns the versions of the results. An export writes its marker and its intent before it lists the others, and so
+  // does a submit with its epoch. Of two that race, at least one therefore sees the other.
+  absl::StatusOr<std::vector<std::string>> write_results() {
     HANDOFF_RETURN_IF_ERROR(staged_export_->plan_uploads(&plan_));
     HANDOFF_RETURN_IF_ERROR(write_marker());
     may_have_unknown_uploads_ = is_s3_;
     HANDOFF_RETURN_IF_ERROR(staged_export_->start_uploads(&intent_));
     may_have_unknown_uploads_ = false;
     HANDOFF_RETURN_IF_ERROR(context_.write_intent(intent_, get_record_url()));
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> obsolete_ids, abort_predecessors());
+    HANDOFF_ASSIGN_OR_RETURN(obsolete_ids_, abort_predecessors());
     HANDOFF_RETURN_IF_ERROR(staged_export_->write_contents());
     may_have_published_ = true;
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> versions, staged_export_->publish_results());
+    return staged_export_->publish_results();
+  }
+
+  absl::StatusOr<pb::ExportReceipt> write_results_and_receipt() {
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> versions, write_results());
     // Nobody looks for the uploads of an export that has a receipt.
     if (const absl::Status status = staged_export_->abort_orphaned_uploads(); is_interruption(status)) return status;
     pb::ExportRecord record;
     *record.mutable_receipt() = make_receipt(versions);
     HANDOFF_RETURN_IF_ERROR(context_.write_record(record, get_record_url()));
-    remove_records(context_.storage, context_.results_url, obsolete_ids).IgnoreError();
+    remove_records(context_.storage, context_.results_url, obsolete_ids_).IgnoreError();
     return record.receipt();
   }
 
@@ -113,6 +118,7 @@ class ExportProcedure {
   pb::ExportIntent plan_;  // The paths of the uploads, without their ids.
   pb::ExportIntent intent_;
   const std::unique_ptr<StagedExport> staged_export_;
+  std::vector<ExportId> obsolete_ids_;
   bool may_have_unknown_uploads_ = false;
   bool may_have_published_ = false;
 };
@@ -130,10 +136,36 @@ absl::Status Exporter::export_results(const pb::ExportResults& order, std::span<
   const ExportId id = ExportId::from_task(order.task_name(), order.epoch(), order.sequence());
   ExportProcedure procedure({*storage_, order, descriptors, results_url, id, lease_us},
                             location.scheme == UrlScheme::kS3);
-  const absl::StatusOr<pb::ExportReceipt> receipt = procedure.run_steps();
+  const absl::StatusOr<pb::ExportReceipt> receipt = procedure.write_results_and_receipt();
   if (!receipt.ok()) return procedure.handle_failure(receipt.status());
   bundler_.add_receipt(*storage_, results_url, *receipt);
   return absl::OkStatus();
+}
+
+absl::Status remove_results(Storage& storage, const ResultRemoval& removal, TimeUs lease_us) {
+  pb::ExportResults order;
+  order.set_task_name(removal.task_name);
+  order.set_discards_replaced(removal.discards_replaced);
+  order.mutable_receipt()->set_job_token(removal.job_token);
+  for (const std::string& path : removal.paths) {
+    pb::ExportResults::Result& result = *order.add_results();
+    result.set_path(path);
+    result.mutable_content()->set_is_absent(true);
+  }
+  const std::vector<int> descriptors(removal.paths.size(), -1);
+  const std::string results_url = join_url(removal.results_url, "");
+  HANDOFF_ASSIGN_OR_RETURN(const Url location, parse_url(results_url));
+  uint64_t sequence = 0;
+  // A stall of half a lease before a deletion in S3 fails the attempt with kUnavailable.
+  return retry_while_unavailable(lease_us, [&] {
+    const ExportId id = ExportId::from_task(removal.task_name, removal.epoch, ++sequence);
+    ExportProcedure procedure({storage, order, descriptors, results_url, id, lease_us},
+                              location.scheme == UrlScheme::kS3);
+    if (const absl::Status status = procedure.write_results().status(); !status.ok())
+      return procedure.handle_failure(status);
+    // The epoch fences the lower exports. Their records stay, because no manifest has their receipts yet.
+    return remove_records(storage, results_url, {&id, 1});
+  });
 }
 
 }  // namespace handoff

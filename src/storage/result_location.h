@@ -20,8 +20,8 @@ class ResultLocation {
   // Obtains `epoch`, or returns kAlreadyExists. `manifest` must differ from that of any other submit.
   absl::Status create_epoch(uint64_t epoch, std::string_view manifest) const;
 
-  // Requires that the caller has created `epoch`. Aborts the exports of lower epochs, and waits for `lease_us` if they
-  // had uploads in S3. From then on no such export changes a result. Returns the receipts of the epochs from
+  // Requires that the caller has created `epoch`. Aborts the exports of lower epochs, and waits for `lease_us` if there
+  // were any in S3. From then on no such export changes a result. Returns the receipts of the epochs from
   // `min_epoch` on, like read_receipts.
   absl::StatusOr<std::vector<pb::ExportReceipt>> abort_lower_exports(uint64_t epoch, TimeUs lease_us,
                                                                      uint64_t min_epoch = 0) const;

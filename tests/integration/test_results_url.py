@@ -163,6 +163,19 @@ def test_job_of_another_cluster_cannot_replace_a_later_result(location, start_cl
     assert list_remaining_tasks(second, job, location) == []
 
 
+def test_collector_of_another_cluster_cannot_replace_an_exported_result(start_cluster, results, tmp_path):
+    first, second = start_cluster(worker_count=1), start_cluster(worker_count=1)
+    old_job = first.write_job([make_task("t", f"{make_wait_command(tmp_path / 'gate')}; echo old > out/x")])
+    collector = first.spawn("run", "run", old_job, "--results", results, "--resume")
+    wait_until(lambda: list(results.glob(".handoff/partial-*")))
+    resume(second, second.write_job([make_task("t", "echo new > out/x")]), f"file://{results}")
+    (tmp_path / "gate").touch()
+    assert collector.wait(TIMEOUT_SECONDS) != 0
+    assert read_tree(results) == {"t/x": "new\n"}
+    assert "a collector cannot continue there" in first.read_log("run")
+    first.run("cancel", 1)
+
+
 def test_concurrent_submits_leave_the_results_of_one_job(location, cluster):
     jobs = [cluster.write_job([make_task(name, f"echo {index} > out/x") for name in "ab"]) for index in range(4)]
     clients = [cluster.spawn(job.stem, "run", job, "--results", location.url, "--resume") for job in jobs]

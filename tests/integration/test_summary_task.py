@@ -1,7 +1,13 @@
 """The results of the task `.handoff-summary` are at the top of the results location, and follow all others to a URL."""
 
+import os
+import re
+import signal
+from pathlib import Path
+
 import pytest
-from harness import make_wait_command, run_handoff, wait_until
+from faulty_proxy import Fault
+from harness import TIMEOUT_SECONDS, make_wait_command, run_handoff, wait_until
 
 SUMMARY = ".handoff-summary"
 
@@ -63,6 +69,53 @@ def test_resume_treats_the_summary_as_a_result(start_cluster, tmp_path, scheme):
         assert [backup.read_text() for backup in path.parent.glob(".handoff/replaced/*/x")] == ["1\n"]
     resume_job("echo 2 > out/x")
     assert path.read_text() == "2\n"
+
+
+def make_resume_arguments(cluster, url, text):
+    return ["run", cluster.write_job(make_job(f"echo {text} > out/x")), "--results", url, "--resume"]
+
+
+def test_submit_that_stalls_in_the_removal_keeps_a_newer_summary(cluster, results):
+    url = f"file://{results}"
+    cluster.run(*make_resume_arguments(cluster, url, "first"))
+    # With -D, strace is no parent of the submit, which continues once its tracer has ended.
+    calls = "/^(unlink|rename)"
+    cluster.launchers["stalled"] = ["strace", "-Df", "--env=LSAN_OPTIONS=detect_leaks=0", "-P", results / "x"]
+    cluster.launchers["stalled"] += [f"--trace={calls}", f"--inject={calls}:delay_enter=600s"]
+    submit = cluster.spawn("stalled", *make_resume_arguments(cluster, url, "second"))
+    wait_until(lambda: re.search(r"(unlink|rename)\w*\(", cluster.read_log("stalled")))
+    tracer_id = int(re.findall(r"TracerPid:\s*(\d+)", Path(f"/proc/{submit.pid}/status").read_text())[0])
+    assert tracer_id > 0
+    try:
+        cluster.run(*make_resume_arguments(cluster, url, "third"))
+    finally:
+        os.kill(tracer_id, signal.SIGKILL)
+    assert submit.wait(TIMEOUT_SECONDS) == 2
+    assert "another command is submitting" in cluster.read_log("stalled")
+    assert (results / "x").read_text() == "third\n"
+    assert [backup.read_text() for backup in results.glob(".handoff/replaced/*/x")] == ["first\n"]
+
+
+def test_submit_that_stalls_after_its_plan_changes_no_object(bucket, cluster):
+    def read_objects():
+        return {key: bucket.get_object(key) for key in bucket.list_keys() if "/.handoff/store/" not in key}
+
+    url = f"{bucket.url}/out"
+    cluster.run(*make_resume_arguments(cluster, url, "first"))
+    bucket.proxy.faults = [fault := Fault("hold", "PUT .*/definitions", count=1)]
+    submit = cluster.spawn("stalled", *make_resume_arguments(cluster, url, "second"))
+    wait_until(lambda: fault.hit_count)
+    submit.send_signal(signal.SIGSTOP)
+    try:
+        cluster.run(*make_resume_arguments(cluster, url, "third"))
+        expected_objects = read_objects()
+    finally:
+        bucket.proxy.faults = []
+        submit.send_signal(signal.SIGCONT)
+    assert submit.wait(TIMEOUT_SECONDS) == 2
+    assert "another command is submitting" in cluster.read_log("stalled")
+    assert expected_objects["out/x"] == b"third\n"
+    assert expected_objects.items() <= read_objects().items()
 
 
 @pytest.mark.parametrize(("name", "message"), [("data", "collides with the results of task"), (".handoff", "reserved")])

@@ -163,6 +163,33 @@ TEST_P(S3FencingTest, PausedExportDeletesNoKeyOfItsSuccessor) {
   EXPECT_EQ(get_value(get_location().hash_result({"task/out", true})).checksum, hash_bytes(newer));
 }
 
+TEST_P(S3FencingTest, SubmitWaitsForADeletionThatWasSent) {
+  constexpr TimeUs kSuccessorLeaseUs = 500 * kMillisecond;
+  ASSERT_OK(export_result({}));
+  ASSERT_OK(get_location().create_epoch(2, ""));
+  StorageConfig config = config_;
+  config.default_bucket.endpoint = server_.proxy_url;
+  set_faults(R"([{"action": "hold", "pattern": "DELETE .*/task/out$"}])");
+  take_requests();
+  std::future<absl::Status> result = std::async(std::launch::async, [&] {
+    return remove_results(*make_storage(config), {url_, 2, "task", {"task/out"}, "token", true}, lease_us_);
+  });
+  bool is_deleting = false;
+  while (!is_deleting && result.wait_for(std::chrono::milliseconds(2)) != std::future_status::ready) {
+    for (const std::string& request : take_requests()) is_deleting |= request.starts_with("DELETE");
+  }
+  EXPECT_TRUE(is_deleting);
+  EXPECT_OK(get_location().create_epoch(3, ""));
+  const TimeUs start_us = get_time_us();
+  const auto receipts = get_location().abort_lower_exports(3, kSuccessorLeaseUs);
+  EXPECT_GE(get_time_us() - start_us, kSuccessorLeaseUs);
+  set_faults("[]");
+  EXPECT_OK(result.get());
+  // The removal has neither written a receipt nor removed that of epoch 1.
+  EXPECT_EQ(get_value(receipts).size(), 1);
+  EXPECT_EQ(get_value(get_location().read_receipts()).size(), 1);
+}
+
 TEST_P(S3FencingTest, UploadThatVanishesWithoutASuccessorIsAnOutage) {
   use_proxy();
   set_faults(R"([{"action": "error", "pattern": "partNumber", "status": 404, "code": "NoSuchUpload", "count": 1}])");
