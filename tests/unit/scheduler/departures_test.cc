@@ -105,6 +105,15 @@ class DeparturesTest : public UnprotectedSchedulerTest {
     EXPECT_TRUE(frame != effects.frames.end() && reply.ParseFromString(frame->payload));
     return reply;
   }
+
+  // Worker 1 returns with the output of store_output.
+  void reconnect_holder() {
+    pb::InventoryEntry replica;
+    to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+    replica.mutable_content()->set_size_bytes(1);
+    connect_worker(1, 2, {replica});
+    responsive_worker_ids_.insert(1);
+  }
 };
 
 TEST_F(DeparturesTest, WaitingDrainSucceedsForAnEmptyWorker) {
@@ -184,11 +193,7 @@ TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfAWorkerThatLeftInMidDrain) {
   advance_time(kLeaseUs);
   replace_first_worker(2);
   EXPECT_THAT(try_resume(), HasSubstr("only a stopped worker"));
-  pb::InventoryEntry replica;
-  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
-  replica.mutable_content()->set_size_bytes(1);
-  connect_worker(1, 2, {replica});
-  responsive_worker_ids_.insert(1);
+  reconnect_holder();
   EXPECT_EQ(resume_job(), 1);
 }
 
@@ -196,11 +201,7 @@ TEST_F(DeparturesTest, TakeoverAdoptsTheOutputOfACrashedWorker) {
   hold_job();
   replace_first_worker(2);
   EXPECT_THAT(try_resume(), HasSubstr("only a stopped worker such as 1 may have it"));
-  pb::InventoryEntry replica;
-  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
-  replica.mutable_content()->set_size_bytes(1);
-  connect_worker(1, 2, {replica});
-  responsive_worker_ids_.insert(1);
+  reconnect_holder();
   EXPECT_EQ(resume_job(), 1);
 }
 
