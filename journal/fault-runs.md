@@ -362,8 +362,8 @@ with a verdict did.
 
 **What these runs do not cover.** `8235570` changed the core's mirroring after them. No history from several machines is later than
 `5226433`, and none has two sites, slow disks or holds. Two attempts gave no result. The machines of the first (`0a8251b`) were
-released before the history was copied. The second (`8235570`, 20 machines) was stopped before its load began, because the round
-had exceeded its limit of cluster time. It would also have repeated the congested links.
+released before the history was copied. The second (`8235570`, 20 machines) was stopped before its load began, because no
+machine time was left. It would also have repeated the congested links.
 
 ### The repeat at `10c50ae`
 

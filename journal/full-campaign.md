@@ -145,8 +145,8 @@ One-core workers with `--disk-limit 6GiB`, three schedulers and seed 61. Each ro
   then waited 40 s for them, and the first 8 workers were killed before that job began.
 - A deadline on the three runs, meant to bound the cost, cancelled the third with 6,821 tasks left. Nothing suggests a hang: tasks were still starting at the usual rate.
 - The client's files exceeded the size that can be copied back, so its makespans and the first run's verification are lost. The times above are from the tasks' logs.
-- The last scan had no timeout, and one stalled machine kept all 404 for six more minutes. The hold cost 248 core-hours, and took the round to about 985, over its
-  limit of 950. So the third run was not repeated, and neither were the runs on 16 machines.
+- The last scan had no timeout, and one stalled machine kept all 404 for six more minutes. The machines cost 248 core-hours, which exceeded
+  the machine time that was left. So the third run was not repeated, and neither were the runs on 16 machines.
 
 ## The tables of 0.3.0
 
