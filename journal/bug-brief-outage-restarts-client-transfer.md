@@ -9,5 +9,11 @@ each pass.
 
 **Test.** `tests/faults/test_brief_outages.py`.
 
-**Cost.** If a worker dies during a transfer, the client turns to another version or target that much later. An outage that is longer
-than this still restarts the transfer.
+**Cost.** If a worker dies during a transfer, the client turns to another version or target that much later.
+
+**Longer outages.** They restarted the transfer: with 20 of 24 MB received, a download moved 44 MB. The collector now keeps the open file and
+its hash state, and the next try continues from any holder of the same bytes. Hashing the file again at each try would need no state, but would
+read it twice a second during an outage. It keeps at most 256 such files, for their descriptors.
+
+An upload still restarts. Its bytes are on the worker, and the scheduler deletes them at the reported failure to choose another target. Keeping them
+needs a rule for when a target that the client cannot reach is given up after all, which was not built.

@@ -42,8 +42,18 @@ Release 0.5.0 did not record when it submitted a job. For a path that it did not
 The price is a needless rerun if the input changed between two jobs of the directory. After a `submit` without `--results`,
 the directory is younger than the job, so a change before both the `collect` and the oldest result was missed. The manifest of 0.5.0 does not
 tell such a job from others, but each submit with the directory appends a header to `definitions`, and `collect` does not. So the stand-in now
-counts only if there are as many headers as jobs. A submit that failed after its append can still make up for a missing header, and nothing in
-the directory shows that.
+counts only if there are as many headers as jobs. A submit that failed after its append can still make up for a missing header
+(`upgrade_keeps_result_of_changed_input`). These two histories leave the same lines, and file times in the same order:
+
+1. The input changes, and then a job is submitted with the directory. Its result is right.
+2. The job is submitted without the directory and reads the input, which then changes. A submit of the same job with the directory fails, and `collect` fetches the result. It is stale.
+
+| Rule | Why not |
+|---|---|
+| Outdate a result for every input that 0.5.0 did not record | Recomputes the right result of history 1, and so each campaign that declares its programs |
+| Refuse until the user chooses | Stops the same campaigns, for a question that almost none of them has |
+| Require the task's fingerprint in `definitions` | The failed submit of history 2 has written it |
+| Trust no job with a result that is older than the lock file | History 2 has none. It would recompute right results that `tar` or a worker's clock has dated back |
 
 The version of a directory leaves out `.handoff`. With it, each resume of an upstream job outdated the readers of its results directory, and no
 other user could declare that.

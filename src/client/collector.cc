@@ -18,6 +18,8 @@
 #include "client/work_queue.h"
 #include "protocol/result_hash.h"
 #include "transfer/data_client.h"
+#include "transfer/incoming_file.h"
+#include "transfer/replica_table.h"
 
 namespace handoff {
 namespace {
@@ -25,6 +27,8 @@ namespace {
 constexpr size_t kDownloadThreadCount = 4;
 constexpr size_t kUnpackThreadCount = 8;
 constexpr size_t kMaxDownloadBatch = 64;
+// Each one has an open descriptor. One outage interrupts at most this many.
+constexpr size_t kMaxInterruptedDownloadCount = kDownloadThreadCount * kMaxDownloadBatch;
 // Results that are listed and not yet confirmed.
 constexpr size_t kMaxActiveCount = 2048;
 constexpr TimeUs kRetryDelayUs = 500 * kMillisecond;
@@ -160,22 +164,35 @@ class Collector {
                             from_proto(location.content()),
                             {location.addresses().begin(), location.addresses().end()},
                             staging / fmt::to_string(location.id().object())};
+        downloads[index].resumable_file = take_resumable_file(downloads[index]);
         return absl::OkStatus();
       });
       if (!staging_status.ok()) return stop_with_error(staging_status);
       data_client.download_objects(downloads, [&](size_t index, const absl::Status& status) {
-        if (!status.ok()) return handle_download_failure(locations[index], status);
+        if (!status.ok()) return handle_download_failure(locations[index], downloads[index], status);
         installs_.push_items({{locations[index], downloads[index].path}});
       });
     }
   }
 
-  void handle_download_failure(const pb::ObjectLocation& location, const absl::Status& cause) {
+  // Returns the file of an interrupted download of the same bytes, or else an empty one.
+  std::shared_ptr<IncomingFile> take_resumable_file(const ObjectDownload& download) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = interrupted_downloads_.extract(download.id.object);
+    if (entry && entry.mapped().path == download.path && has_same_bytes(entry.mapped().content, download.content))
+      return entry.mapped().resumable_file;
+    return std::make_shared<IncomingFile>(download.path, download.content);
+  }
+
+  void handle_download_failure(const pb::ObjectLocation& location, const ObjectDownload& attempt,
+                               const absl::Status& cause) {
     if (absl::IsInternal(cause)) return stop_with_error(add_context(cause, location.path()));
     const TimeUs now_us = get_time_us();
     const std::lock_guard lock(mutex_);
     active_objects_.erase(location.id().object());
     changed_.notify_all();
+    if (attempt.resumable_file->get_size() > 0 && interrupted_downloads_.size() < kMaxInterruptedDownloadCount)
+      interrupted_downloads_.emplace(attempt.id.object, attempt);
     if (absl::IsDataLoss(cause)) corrupt_ids_.push_back(from_proto(location.id()));
     Failure& failure = failures_.try_emplace(location.id().object(), Failure{now_us}).first->second;
     failure.retry_time_us = now_us + kRetryDelayUs;
@@ -253,6 +270,7 @@ class Collector {
   // An object is in the pipeline at most once, so a newer version is never installed before an older one.
   absl::flat_hash_map<ObjectIndex, uint64_t> active_objects_;  // With their StagedResult::digest_change_count.
   absl::flat_hash_map<ObjectIndex, Failure> failures_;
+  absl::flat_hash_map<ObjectIndex, ObjectDownload> interrupted_downloads_;
   std::vector<ObjectId> corrupt_ids_;
   std::vector<pb::FailedDownload> failed_downloads_;
   TimeUs next_failure_report_us_ = 0;

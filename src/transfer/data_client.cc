@@ -27,8 +27,8 @@ size_t get_idle_connection_limit() {
 
 constexpr auto kReconnectDelay = std::chrono::milliseconds(100);
 
-// Returns until when a transfer that has just been interrupted tries to reconnect. Giving up discards its bytes, so it
-// waits for about as long as those have taken.
+// Returns until when a transfer that has just been interrupted tries to reconnect. Giving up counts against the worker,
+// and discards the bytes of a push, so it waits for about as long as those have taken.
 TimeUs compute_reconnect_deadline_us(TimeUs started_at_us) {
   const TimeUs now_us = get_time_us();
   return now_us + std::clamp(now_us - started_at_us, 2 * kSecond, 30 * kSecond);
@@ -42,22 +42,23 @@ class FailoverDownload {
       : pool_(pool),
         reconnect_timer_(io_context),
         download_(download),
-        file_(download.path, download.content),
+        file_(download.resumable_file ? download.resumable_file
+                                      : std::make_shared<IncomingFile>(download.path, download.content)),
         on_finished_(std::move(on_finished)) {}
 
   void try_next_holder() {
     if (holder_index_ == download_.addresses.size()) return retry_or_finish();
-    start_offset_ = file_.get_size();
+    start_offset_ = file_->get_size();
     const absl::StatusOr<StreamId> stream =
-        pool_.open_stream(download_.addresses[holder_index_++], file_.make_request(download_.id),
-                          {.on_bytes = [this](std::string_view bytes) { return file_.append_bytes(bytes); },
+        pool_.open_stream(download_.addresses[holder_index_++], file_->make_request(download_.id),
+                          {.on_bytes = [this](std::string_view bytes) { return file_->append_bytes(bytes); },
                            .on_end = [this](const absl::Status& status) { handle_end(status); }});
     if (!stream.ok()) handle_end(stream.status());
   }
 
   // Requires a successful download. Callable on any thread.
   absl::Status sync_download() {
-    const absl::Status status = add_context(sync_and_close_file(file_.take_file()), download_.path.native());
+    const absl::Status status = add_context(sync_and_close_file(file_->take_file()), download_.path.native());
     if (status.ok()) return status;
     ::unlink(download_.path.c_str());
     return absl::InternalError(status.message());
@@ -65,11 +66,11 @@ class FailoverDownload {
 
  private:
   void handle_end(absl::Status status) {
-    if (status.ok()) status = add_context(file_.verify_content(), download_.addresses[holder_index_ - 1]);
+    if (status.ok()) status = add_context(file_->verify_content(), download_.addresses[holder_index_ - 1]);
     if (status.ok() || absl::IsInternal(status)) return finish(status);
-    if (absl::IsDataLoss(status)) file_.discard_bytes();
+    if (absl::IsDataLoss(status)) file_->discard_bytes();
     has_unreachable_holder_ |= absl::IsUnavailable(status);
-    if (absl::IsUnavailable(status) && file_.get_size() > start_offset_) {
+    if (absl::IsUnavailable(status) && file_->get_size() > start_offset_) {
       --holder_index_;
       reconnect_deadline_us_ = compute_reconnect_deadline_us(started_at_us_);
     }
@@ -80,7 +81,7 @@ class FailoverDownload {
 
   // Requires that every holder has failed.
   void retry_or_finish() {
-    if (!std::exchange(has_unreachable_holder_, false) || file_.get_size() == 0 || absl::IsDataLoss(error_) ||
+    if (!std::exchange(has_unreachable_holder_, false) || file_->get_size() == 0 || absl::IsDataLoss(error_) ||
         get_time_us() >= reconnect_deadline_us_) {
       return finish(error_);
     }
@@ -92,14 +93,18 @@ class FailoverDownload {
   }
 
   void finish(const absl::Status& status) {
-    if (!status.ok()) ::unlink(download_.path.c_str());
+    const bool keeps_bytes = download_.resumable_file && (absl::IsUnavailable(status) || absl::IsNotFound(status));
+    if (!status.ok() && !keeps_bytes) {
+      file_->discard_bytes();
+      ::unlink(download_.path.c_str());
+    }
     on_finished_(status);
   }
 
   PeerPool& pool_;
   asio::steady_timer reconnect_timer_;
   const ObjectDownload& download_;
-  IncomingFile file_;
+  const std::shared_ptr<IncomingFile> file_;
   const std::function<void(const absl::Status&)> on_finished_;
   size_t holder_index_ = 0;
   uint64_t start_offset_ = 0;  // Of the current stream.

@@ -16,11 +16,16 @@
 
 namespace handoff {
 
+class IncomingFile;
+
 struct ObjectDownload {
   ObjectId id;
   ObjectContent content;
   std::vector<std::string> addresses;  // Holders, tried in order.
   std::filesystem::path path;          // Created with its missing ancestors, replacing any file.
+  // Null, or the file for this `path` and `content`. It keeps its bytes after kUnavailable and kNotFound, and a later
+  // call with the same file continues after them.
+  std::shared_ptr<IncomingFile> resumable_file;
 };
 
 enum class LogStream { kStdout, kStderr };
@@ -39,8 +44,8 @@ class DataClient {
   ~DataClient();
 
   // Downloads up to 64 objects at a time, from all their holders concurrently, and returns one status for each. A
-  // file is verified, synced and closed after a success, and unlinked after a failure. `on_finished` gets each status
-  // as soon as it is known.
+  // file is verified, synced and closed after a success, and unlinked after a failure unless it is resumable.
+  // `on_finished` gets each status as soon as it is known.
   std::vector<absl::Status> download_objects(
       std::span<const ObjectDownload> downloads,
       const std::function<void(size_t index, const absl::Status& status)>& on_finished = {});

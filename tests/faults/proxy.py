@@ -53,6 +53,10 @@ class Proxy:
         self.to_server.release()
         self.to_client.release()
 
+    def end_outage(self) -> None:
+        self.connection_limit_bytes = float("inf")
+        self._outage_end_time = 0.0
+
     def cut_connections(self) -> None:
         """Ends the present connections and discards their held bytes."""
         with self._lock:
