@@ -379,6 +379,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-small-results-cause-mirroring](bug-small-results-cause-mirroring.md) | Jobs mirrored although their waiting tasks fitted |
 | [bug-snapshot-over-2-gib](bug-snapshot-over-2-gib.md) | A snapshot of over 2 GiB could not be restored |
 | [bug-space-failure-without-proof](bug-space-failure-without-proof.md) | Jobs that fit failed for space, or hung |
+| [bug-slow-sync-prevents-leader](bug-slow-sync-prevents-leader.md) | A group on slow disks never kept a leader |
 | [bug-spinning-leader](bug-spinning-leader.md) | A leader whose scheduler thread spun was not replaced |
 | [bug-stale-reader-of-log](bug-stale-reader-of-log.md) | The reader of a log stayed current after its task ran again |
 | [bug-stale-worker-stops-moved-scheduler](bug-stale-worker-stops-moved-scheduler.md) | A worker that has joined an old copy stops the current scheduler once (open) |

@@ -1,6 +1,7 @@
 #include "journal/journal_directory.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -92,6 +93,20 @@ absl::StatusOr<Segment> read_files(const std::filesystem::path& directory, const
   return replay_segments(directory, snapshot_position, parse_positions(names, kSegmentPrefix), handlers.replay_record);
 }
 
+// The page cache can hold records that are not on disk: dirty pages of a killed process, and clean pages whose
+// writeback failed. Syncs the former and drops the latter.
+absl::Status flush_segments(const std::filesystem::path& directory, const std::vector<std::string>& names) {
+  const uint64_t snapshot_position = find_snapshot_position(names);
+  for (uint64_t position : parse_positions(names, kSegmentPrefix)) {
+    if (position <= snapshot_position) continue;
+    const std::filesystem::path path = directory / format_file_name(kSegmentPrefix, position);
+    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR));
+    HANDOFF_RETURN_IF_ERROR(add_context(sync_file(file.get()), path.string()));
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status verify_state(const RecoveryHandlers& handlers, uint64_t position) {
   return handlers.verify_state ? handlers.verify_state(position) : absl::OkStatus();
 }
@@ -151,6 +166,7 @@ absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, 
     HANDOFF_RETURN_IF_ERROR(verify_state(handlers, 0));
     return create_segment(directory, 1);
   }
+  HANDOFF_RETURN_IF_ERROR(flush_segments(directory, names));
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, read_files(directory, names, handlers));
   if (const absl::Status status = check_synced_position(directory, segment); !status.ok()) {
     if (!absl::IsDataLoss(status) || !handlers.defer_incomplete_error) return status;
@@ -166,6 +182,7 @@ absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, 
 
 absl::StatusOr<uint64_t> read_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
+  // No flush: the appender has synced its records, and a leader that waits for a sync counts as hung.
   HANDOFF_ASSIGN_OR_RETURN(const Segment segment, read_files(directory, names, handlers));
   return segment.get_next_position() - 1;
 }

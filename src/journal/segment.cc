@@ -93,11 +93,6 @@ absl::StatusOr<Segment> Segment::read(const std::filesystem::path& path, uint64_
   Segment segment;
   segment.path_ = path;
   HANDOFF_ASSIGN_OR_RETURN(segment.file_, open_file(path, O_RDWR));
-  // The page cache can hold records that are not on disk: dirty pages of a killed process, and clean pages whose
-  // writeback failed. Sync the former and drop the latter.
-  HANDOFF_RETURN_IF_ERROR(add_context(sync_file(segment.file_.get()), path.string()));
-  posix_fadvise(segment.file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-
   HANDOFF_ASSIGN_OR_RETURN(const std::string contents, read_file(path));
   const std::string_view bytes = contents;
   HANDOFF_ASSIGN_OR_RETURN(const FileHeader header, parse_file_header(path, bytes, kSegmentMagic));

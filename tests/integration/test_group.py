@@ -128,6 +128,20 @@ def test_member_rejoins_after_its_etcd_has_died(group):
     assert list_job_ids(group.cluster) == [job_id]
 
 
+def test_new_leader_waits_for_no_sync_of_its_journal(stopped_cluster):
+    """A sync of over 1.5 s would count as a hung scheduler thread on each leader in turn."""
+    group = Group(stopped_cluster)
+    for index in MEMBERS:
+        # Without -f, only the scheduler's thread is delayed. LeakSanitizer fails under ptrace.
+        segment = group.directories[index] / "journal/segment-00000000000000000001"
+        options = ["-P", segment, "-e", "inject=fdatasync:delay_exit=5s", "--env=LSAN_OPTIONS=detect_leaks=0"]
+        group.cluster.launchers[f"member-{index}"] = ["strace", "-Dqq", "-o", "/dev/null", *options]
+    group.start_members()
+    group.wait_for_leader()
+    job_id = submit_job(group.cluster)
+    assert list_job_ids(group.cluster) == [job_id]
+
+
 def test_commands_outlast_a_slow_election(group):
     leader, *followers = group.wait_for_all_members()
     job_id = submit_job(group.cluster)
