@@ -1,3 +1,14 @@
+// There are three candidates:
+//
+// - Group by group, with tasks that expand their input last. It is the default, and needs the least space if samples
+//   are independent or combined in batches.
+// - Depth first: each task without consumers, in file order, after its ancestors. It needs the least if late steps
+//   write the most.
+// - Each task as soon as its producers have run. It needs the least if large per-sample files are read once per region.
+//
+// Hints choose among them at the submit, with the protected objects that reruns may read, and in favour of the
+// depth-first order where they leave doubt. A job that lacks hints and needs over half of the pool chooses again
+// whenever another class shows its size.
 #include "plan/serial_order.h"
 
 #include <algorithm>

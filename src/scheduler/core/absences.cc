@@ -1,3 +1,8 @@
+// For one absence timeout after a worker has crashed or been cut off, or until the scheduler restarts, new jobs count
+// its disk as seen, and no deadlock of several jobs fails one. If its disk was the largest, a task with rerun=never
+// that it could run gets its whole hint. A submit is accepted if its [files] fit that disk or an absent worker's.
+//
+// A worker that left before a submit cannot have files of that job, and so suspends none of its timeouts.
 #include "scheduler/core/absences.h"
 
 #include "scheduler/core/journal.h"

@@ -1,3 +1,20 @@
+// "Admission" in docs/scheduler-core.md has the rule. These are the margins for sizes that are not known exactly:
+//
+// - The inputs that a sandbox copies or unpacks are booked once their sizes are known. Until then, the hint of a
+//   directory's producer covers both the replica and the unpacked copy, and a task with copy_inputs books its
+//   producers' hints.
+// - Between jobs, the estimated part of a job's need has a margin of 1/n, where n is the sample count of its most
+//   sampled class.
+// - An attempt that had no estimate or exceeded it is checked again before it commits if the pool is over half full, or
+//   if several jobs hold over a quarter of it and over half of the largest disk. It is never checked while all jobs fit
+//   that half. After a refusal, the task is checked only if it writes more.
+// - A disk below 32 MiB can overflow between two of the worker's samples. There, a task with neither a hint nor an
+//   estimate reserves the whole disk: the core moves away what it can, and starts the task with all of the free space.
+// - If one failure domain has over half of the pool, or the persistent workers have less, tasks ahead of the order may
+//   fill only half of the space that remains for second copies.
+//
+// A backup attempt books nothing, because its reservation lasts only while another attempt runs. A stopped job
+// books no further space.
 #include "scheduler/core/admission.h"
 
 #include "scheduler/core/attempts.h"

@@ -1,3 +1,5 @@
+// A drain keeps the space that the next job needs on the remaining disks. A job whose next task fits no worker does not
+// count for that. Nor, in a drain with a timeout, does one that exceeds every remaining disk.
 #include "scheduler/core/drain.h"
 
 #include "scheduler/core/admission.h"

@@ -1,3 +1,14 @@
+// Every commit is exported, except a rerun with rerun=equivalent that keeps its delivered results, and an adopted task
+// whose results are all there. A receipt has the digests of the task's ancestors, down to those that have receipts
+// themselves. A stopped job exports what has finished before it fails or is held, and a draining worker exports before
+// it moves outputs that can be recomputed.
+//
+// If a job ends with more orders than receipts, a worker aborts the uploads that an interrupted export may have left.
+// That is journaled like the prefix of a store, and in S3 it is repeated at doubling intervals until the signatures of
+// those exports have expired.
+//
+// If a result that a resume has kept is lost, its consumers fail after --missing-input-timeout, and the next resume
+// recomputes it.
 #include "scheduler/core/exports.h"
 
 #include "base/utf8.h"

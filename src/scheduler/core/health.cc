@@ -1,3 +1,21 @@
+// Once downloads between two responsive workers have kept failing, the first of these rules that applies decides which
+// end is excluded:
+//
+// 1. Both ends have meanwhile exchanged data with other peers: neither.
+// 2. The receiver was suspended three times for this source: the source, unless it has failed with fewer peers and has
+//    served one since the last suspension. So a receiver whose only source sends corrupt bytes has that source
+//    suspected after about 17 leases.
+// 3. The source has meanwhile served another peer: the receiver.
+// 4. One end has failed with more peers than the other: that end.
+// 5. The receiver cannot read from its own data port, and the source can from its own: the receiver.
+// 6. A checksum mismatch, after which the source rehashes its replica: the receiver.
+// 7. The source has the only copy of an object that cannot be recomputed: each in turn, the source first. With two
+//    workers, the consumers of that object so fail after about 35 leases, at the holder's fourth exclusion in a row.
+// 8. Otherwise: the source.
+//
+// A rerun that has started, itself or in an ancestor, outlasts the exclusion until a peer has completed a download from
+// the holder, also across a restart of the scheduler. For an undelivered result of rerun=never, and for the outputs of
+// such a task that is still saving, --missing-input-timeout runs during no exclusion.
 #include "scheduler/core/health.h"
 
 #include "base/units.h"

@@ -1,3 +1,9 @@
+// A loss has the probability p that the fleet's usual rate gives to a loss within the task's longest lost attempt. That
+// rate leaves out the task's own losses, and is at most one loss per worker and minute. The loss counts 1 if p is at
+// most 3%, and otherwise log(p) / log(0.03), which is 0.2 at 50%.
+//
+// A burst is the loss, within 1.2 leases, of at least 3% of the other workers, whose tasks were under no suspicion. A
+// loss in a burst still counts up to 0.1, because a task may take down a machine with several workers.
 #include "scheduler/core/loss_evidence.h"
 
 #include "scheduler/core/journal.h"

@@ -1,3 +1,8 @@
+// The first two steps wait while uncollected results take over 1% of the largest disk, or while another job holds space
+// and needs a larger worker or a client, unless the stalled job would not fit even alone. The third step applies if the
+// job, or one that holds space, has a store. If an input file exceeds every disk, its consumers fail.
+//
+// get_stall_rules in stall.cc lists the events that delay all steps.
 #include "scheduler/core/shortage.h"
 
 #include "base/units.h"

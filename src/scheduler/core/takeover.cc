@@ -1,3 +1,15 @@
+// A task with rerun=never is adopted if each needed output has a complete copy. An output that only a possible rerun
+// would read counts as needed, unless another such task descends from it. The submit waits for up to three leases, and
+// at most 40 s, while the held job can still restore a protection. If an output has no copy, the client repeats the
+// submit while a worker may have one: an unreachable worker, or one without --ephemeral that has stopped or crashed
+// within the absence timeout.
+//
+// The other adopted outputs pass admission, in the serial order. A task whose outputs would take the space of earlier
+// tasks or of other jobs is not adopted, and neither are its descendants. That never applies to an ancestor of an
+// adopted task with rerun=never.
+//
+// A task whose rerun the held job has rejected is not adopted if it would have to rerun again, unless it now has
+// rerun=equivalent.
 #include "scheduler/core/takeover.h"
 
 #include <absl/container/flat_hash_set.h>

@@ -1,3 +1,7 @@
+// A backup goes to the worker with idle slots on which it would end first, and preferably to one without stragglers. A
+// worker is passed over if it would take longer than the straggler has taken so far, unless the backup is only against
+// the loss of a worker. An attempt that loses to its backup is a sample of its worker's speed, so a slow worker gets no
+// further critical tasks. After a scheduler restart, run times count from the restart.
 #include "scheduler/policy/stragglers.h"
 
 #include <cmath>
