@@ -62,6 +62,9 @@ by an export. Reading every client write against it found four more holes:
 | `definitions` was read, extended and written back, so a stalled client dropped later lines. Only the explanations of a resume suffered | One object per epoch |
 | A collector of another cluster went on writing after its directory had become a `file://` URL. It replaced the newer result, and exited with 0 | It looks for an epoch under the metadata lock before each delivery, and a submit takes that lock once after its first epoch |
 
+`handoff-wdl` writes the `outputs.json` of a results directory itself, after its job has released its claim. So a stalled one could replace that of a
+later run. It now holds a `flock` from before it removes the file until it has written it, and a second command is refused.
+
 A stalled client can still abort a later export's upload through a marker's paths. That export is ordered again, so it costs only time.
 
 ## Uploads that no intent names

@@ -2,12 +2,13 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS
+from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, make_wait_command, wait_until
 from test_manual import read_code_blocks, run_script
 
 PYTHON = Path(os.environ.get("HANDOFF_TEST_MINIWDL") or REPOSITORY / "build-miniwdl").absolute() / "bin/python"
@@ -59,6 +60,26 @@ def test_example_of_manual(tmp_path):
     output = run_script(script, tmp_path, **ENVIRONMENT)
     assert "cohort.greet: task_count=8" in output and output.endswith("Hello, S1\nHello, S2\n")
     assert not list((tmp_path / "results").rglob("greeting.txt"))
+
+
+def test_stalled_run_excludes_a_later_one_from_its_results_directory(tmp_path):
+    started, gate = tmp_path / "started", tmp_path / "gate"
+    (tmp_path / "main.wdl").write_text(f"""version 1.1
+        task wait {{ command <<< touch {started}; {make_wait_command(gate)} >>> output {{ Int count = 1 }} }}
+        workflow main {{ call wait  output {{ Int count = wait.count }} }}""")
+    (tmp_path / "later.wdl").write_text("version 1.1\nworkflow later { output { Int count = 2 } }")
+    options = ["--results", "results", "--local", "1", "--resume"]
+    command = [PYTHON, "-m", "handoff.wdl", "run", "main.wdl", *options]
+    with subprocess.Popen(command, cwd=tmp_path, env={**os.environ, **ENVIRONMENT}) as stalled:
+        try:
+            wait_until(started.exists)
+            stalled.send_signal(signal.SIGSTOP)
+            assert "another handoff-wdl" in run_wdl(tmp_path, "run", "later.wdl", *options, exit_code=2).stderr
+        finally:
+            gate.touch()
+            stalled.send_signal(signal.SIGCONT)
+    assert stalled.returncode == 0
+    assert json.loads((tmp_path / "results/outputs.json").read_text()) == {"main.count": 1}
 
 
 def test_subworkflow_with_structs_and_nested_scatters(tmp_path):

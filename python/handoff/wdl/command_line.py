@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import contextlib
 import gc
 import glob
 import signal
@@ -20,7 +21,7 @@ from handoff.wdl.compiler import compile_target
 from handoff.wdl.documents import list_calls, load_inputs, load_target
 from handoff.wdl.job_builder import build_job, find_output_dependencies
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE
-from handoff.wdl.outputs import write_directory_outputs
+from handoff.wdl.outputs import lock_directory_outputs, write_directory_outputs
 from handoff.wdl.plan import Plan
 from handoff.wdl.runtime import IMAGE_ATTRIBUTES
 from handoff.wdl.storage import SourceFiles, is_url
@@ -115,8 +116,15 @@ def _run_plan(plan: Plan, directory: Path, arguments: argparse.Namespace) -> int
         _check_local_gpu(plan)
     has_url = is_url(arguments.results)
     location = arguments.results.rstrip("/") if has_url else str(Path(arguments.results).absolute())
-    outputs_path = f"{location}/{WORKFLOW_OUTPUTS_FILE}"
     job = build_job(plan, directory, results_url=location if has_url else None, resolves_images=True)
+    # Without the lock, a command that stalls could remove or replace the outputs.json of a later run.
+    with contextlib.nullcontext() if has_url else lock_directory_outputs(location):
+        return _run_job(plan, job, location, directory, arguments)
+
+
+def _run_job(plan: Plan, job: Job, location: str, directory: Path, arguments: argparse.Namespace) -> int:
+    has_url = is_url(location)
+    outputs_path = f"{location}/{WORKFLOW_OUTPUTS_FILE}"
     # The file must never describe results that a later run has replaced in part. A refusal replaces none.
     earlier_outputs = None if has_url or not Path(outputs_path).exists() else Path(outputs_path).read_bytes()
     if earlier_outputs is not None:

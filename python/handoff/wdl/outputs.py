@@ -2,8 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
+import fcntl
 import json
 import os
+from collections.abc import Iterator
+from pathlib import Path
 
 from handoff.wdl.library import FileAccess, Library, check_text, rewrite_texts
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE, WRITTEN_FILES_DIRECTORY, OutputsAction, Request
@@ -46,14 +50,36 @@ class _DirectoryFiles(SourceFiles):
         return super().get_size(value) if size_bytes is None else size_bytes
 
 
+@contextlib.contextmanager
+def lock_directory_outputs(directory: str) -> Iterator[None]:
+    """Keeps other commands from changing outputs.json in `directory`, which is absolute and is created if missing."""
+    missing_paths = [path for path in (Path(directory), *Path(directory).parents) if not path.exists()]
+    os.makedirs(directory, exist_ok=True)
+    # The collector syncs only the directories that it creates itself.
+    for path in missing_paths:
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+    with open(f"{directory}/.{WORKFLOW_OUTPUTS_FILE}.lock", "ab") as stream:
+        try:
+            fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise OSError(f"another handoff-wdl is using --results {directory}; wait for it or stop it") from None
+        yield
+
+
 def write_directory_outputs(
     outputs: dict[str, Term], wdl_version: str, file_outputs: set[str], directory: str, download_directory: str
 ) -> None:
-    """`directory` is absolute, and has the results of the job, which include `file_outputs`."""
+    """`directory` is absolute, and has the results of the job, which include `file_outputs`.
+
+    Requires lock_directory_outputs.
+    """
     records = Records(directory)
     library = Library(wdl_version, _DirectoryFiles(directory, download_directory, records, file_outputs))
     contents = _format_outputs(outputs, library, records)
-    os.makedirs(directory, exist_ok=True)
     with open(partial_path := f"{directory}/.{WORKFLOW_OUTPUTS_FILE}.partial", "wb") as stream:
         stream.write(contents)
     os.replace(partial_path, f"{directory}/{WORKFLOW_OUTPUTS_FILE}")
