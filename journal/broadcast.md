@@ -26,3 +26,14 @@ chain, so the threshold of 300 kB per worker stayed.
 - The simulated chain first took 15.6 s. That was the simulator: a child polled its relay every 200 ms, once per hop.
 - With a slow link, the simulated job took 37 s although the other workers had long had the object. Stealing counted hot
   objects as free, so the attempt that waited for the slow download seemed about to start. It now counts the remaining bytes.
+
+## The rules of 0.6.0
+
+A worker downloads the inputs of ready tasks before prefetches. Each link carries a limited number of streams, and each
+pair of workers a few of them, so that a receiver uses several sources. The source is the holder or relay that would
+deliver soonest. A large object that many workers need therefore travels along a chain, and a small one along a tree. The
+download after a slow relay moves to another source and takes the rest of the chain with it. A worker that has the
+whole object takes over a download that the chain has not reached yet. The first receivers also form a [swarm](../docs/architecture.md#data-port).
+
+A worker's requests are queued by source. A queue that waits for an object's only holder is woken when that holder ends an upload. Only
+those that wait for disk space or could use another holder are also retried on a timer.

@@ -114,3 +114,16 @@ withdrawn: 508 s.
 
 joint moves 0.39 bytes per byte written, which four parts per batch force. `full` moves 0.56 because a batch needs seven disks.
 Parts are not weighted by speed.
+
+## The estimates of 0.6.0
+
+| Estimate | Learned from |
+|---|---|
+| Run time and output sizes of a **class**: the tasks with the same array, settings and position in the graph | Finished attempts, and the elapsed time of running ones |
+| A task's factor on its class's run time | A ridge regression on its axis values, its group, and its producers' run times and output sizes |
+| A worker's slowdown | Its run times against their classes' means. A class that varies widely, a very short task and a single outlier count little |
+| A worker's link rate, and the rate between two workers | Downloads. A rate within 4.5 times the typical one counts as typical |
+| A worker's sustained link rate | The bytes that it sent and received while it had many transfers and idle CPU time |
+| A worker's CPU time per byte | The busy time of the CPUs in its affinity mask, less that of its tasks. So it includes the kernel's share. It is not measured under a CPU quota |
+| A disk's time per output byte | The time from a task's exit until its outputs are saved |
+| [Loss rates and burst sizes](../docs/architecture.md#copies) | The workers that were lost, and those that were not |

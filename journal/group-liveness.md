@@ -77,3 +77,16 @@ The `latency` benchmark then gave a p99 of 31, 70, 33, 32, 29 ms with three sche
 were not traced.
 
 A member writes a submitted graph on the thread that syncs its records, so those wait for that write. That is unchanged.
+
+## The rules and constants of 0.6.0
+
+| Part | Rule |
+|---|---|
+| Files | A record above 1 MiB spans several entries. Graphs and snapshots travel through the log in chunks of 256 KiB, beside the records. Every second, the leader discards the entries that all members have, ignoring one that has been silent for 10 s. etcd also keeps its last 5,000 Raft entries, so after every 32 MiB the leader pushes them out with empty ones |
+| Term | etcd's leader starts a term with an entry, if its journal is current. It exits before it writes a record if the journal on its disk does not end at the position that it has synced. The term ends when another member is elected, or when no entry commits for 0.5 s after an election. Members announce their term to workers and clients, which connect to the highest |
+| Contact | Each status returns the last time that its sender has seen of the receiver's clock. A member acts only on statuses that this proves to be under 1 s old, and its timeouts count ticks, which stop during a pause |
+| Stalls | A member is stalled once a write has taken 1 s, or its scheduler thread has neither run its timer nor used CPU time for 1.5 s. In the event loop, CPU time counts only up to 15 s per turn. If etcd's leader is stalled or not current, it transfers the leadership to a member that can lead or has more contacts. A running term with a stalled disk continues while no member has more contacts. If etcd's leader has had no contact for 1 s, it tries to transfer the leadership to each other member in turn |
+| Space | Members report their free bytes and an id of their file system. The leader refuses a graph before it replicates it if two members lack three times its size and 64 MiB, or if one lacks the former while another is not current. The needs of members with one id add up |
+| Exit | A member fails if one step of its journal's writes takes 60 s. A watchdog thread ends the process 3 s after a failure, or after two minutes without a tick or a write |
+| Reachability | Workers acknowledge each member's announcements, and the members exchange the counts. The leader asks etcd to transfer the leadership once a current member has reached more than twice as many workers for 2 s |
+| Leaving | A member leaves its generation only if its etcd has exited, if both others have left, or if neither an entry nor a part of etcd's database arrives for 10 s (30 s if another member leads) although all three are in contact and none is stalled |

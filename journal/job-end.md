@@ -33,7 +33,7 @@ The chains that ended the simulated nights showed four faults:
 
 ## Changes
 
-[The rules](../docs/architecture.md#placement) are in the docs.
+[The rules](placement.md#the-rules-and-constants-of-060) are listed with the other steps of placement.
 
 | `steady` | Ratio | Moved per byte | Peak on disk, TB |
 |---|--:|--:|--:|

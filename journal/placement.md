@@ -70,3 +70,22 @@ as large as 6 disks ("tight"). Each row includes the ones above it.
 The first version resolved a disk deadlock by deleting the latest outputs and remaking them afterwards. The simulator's
 checker pointed out that promise 3 forbids it. Groups now start in order and only where their peak fits, and a job that
 still cannot go on fails with the numbers.
+
+## The rules and constants of 0.6.0
+
+| Step | Rule | File in `src/scheduler/policy` |
+|---|---|---|
+| Order | Jobs go by priority, then by fewest CPUs in use. Tasks go by the [serial order](../docs/scheduler-core.md), except that a task whose remaining path exceeds a quarter of the job's remaining time goes first, the longest path before the others. Ties keep the job file's order | `../model/job_model.cc` |
+| Backfill | The tasks with the shortest remaining paths go last, as many as fit beside the longest of those paths. Their inputs may take a tenth of the disks, and moving them and the results a quarter of the time gained. A step waits only once one of its tasks has finished | `../model/backfill.cc` |
+| Claim | A worker with a free slot takes the first ready task without a home, and becomes the home of its whole **part** | `parts.cc` |
+| Split | A group has as few parts as keep the workers busy and fit their disks beside the references and the outputs that stay. It is split along the serial order at once. The partitioner improves that in the background, for up to 50,000 tasks | `part_count.cc`, `parts.cc` |
+| Finish what is open | A long job runs its groups in **waves**, each group on more workers. A wave lasts until losing an output costs as much on average as moving it, and at least three times the longest path from its tasks | `part_count.cc` |
+| Follow the data | Until a plan has moved it, a task goes to a worker on which it would download far less | `locality.cc` |
+| Prefer a fast worker | A task that becomes ready moves to a faster idle worker, if that saves far more time than its transfers take | `locality.cc` |
+| Plan | Pending tasks move as [the planner](../docs/architecture.md#the-planner) says | `planner.cc`, `problem_builder.cc` |
+| Prefetch | An output goes to its consumers' homes before they are ready, once such a worker has no other work or its link is its limit. Until then the planner can move them for free. A worker that only waits for the scheduler starts none | `transfers.cc` |
+| Assign | Short tasks are queued ahead on the worker. Tasks with resources go first, and none starts that a time limit would end. Near the job's end, that includes a run three standard deviations above the estimate. Only tasks that end in time overtake a wide one, and none takes the resource units that an earlier one waits for. A worker gets no further task while 8 MiB of its assignments have not started | `dispatch.cc` |
+| Import | A worker starts or claims imports until the readers that wait for them, and its running tasks, fill its CPUs twice | `import_pacer.cc` |
+| Make space | Tasks that add data leave headroom for those that free it, and space for as many earlier waiting tasks as the cluster runs at once. Redundant replicas go first, the one with the latest next use before the others. A copy whose loss would cost far more than the copy stays | `space.cc` |
+
+After a restart, tasks wait until all workers are back, or none has returned for an eighth of a lease.

@@ -246,3 +246,23 @@ input files, so it stays.
 - **Bytes.** compute moves about 0.45, because a byte on an idle link is cheap. half of full moves 0.51 to 0.53: five or six
   workers run a batch's calls, since the others' disks are too full to claim further parts.
 - **Size.** The policy, the model, the timeline and the search have 5,840 lines, against 0.3.0's 4,100.
+
+## The rules and constants of 0.6.0
+
+The planner runs beside the event loop, on one job's tasks that have a home, up to the next barrier. A large job is planned
+a few dozen workers at a time. A plan is made twelve times during the time that it covers, and at once after a claim, after
+new estimates, or while a worker idles beside queued tasks. While unclaimed tasks keep all workers busy, plans that gain
+nothing back off to two per second. The minimum pause grows with the planned work, to 0.3 mean run times for 2,000 tasks, or a tenth of
+that while a worker has no work. A job in which nothing runs or starts backs off to one plan per minute.
+
+| File in `src/plan` | Does |
+|---|---|
+| `timeline.cc` | Simulates each worker's slots, downloads and syncs, and sums the load of its CPUs and its link. A second of any of them has a price that rises with the fifth power of the time at which the plan would end because of it. Their sum is the one cost function |
+| `placement_search.cc` | Grows a batch from one task along its objects, moves it to another worker, and keeps the prefix with the lowest cost. It starts from the costliest waits, from the workers that end last, and from tasks whose data lies elsewhere |
+
+A worker that could claim further tasks has a price for all its busy time. So in the middle of a campaign few workers run a
+group's consumers, which saves copies, and near the end all do. Bytes that a plan adds have a further price, and so has each
+move, because estimates are noisy. Where links are fast beside the tasks, the price of bytes is raised up to 100 times, until moving
+every object would cost twice as much as all tasks. There, while disks have space, claims balance the load instead of plans.
+In the last 40% of a job's work, that raise falls with the square of the work left. A move costs more while the task's input sizes are
+unknown, or if it does not fit on the disk of its new worker.

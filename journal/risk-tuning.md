@@ -122,3 +122,27 @@ Seeds 301 to 303 alternated with 0.5.0 on 32 cores, which the five nights shared
 | `steady` | 1.086, 1.118, 1.079 | 1.108, 1.103, 1.086 | 0 |
 
 `spot` and `notice` miss their goals. Before this tuning, three other seeds of `spot` took 1.16 to 1.20, so a regression is possible. It was not traced.
+
+## The rules and constants of 0.6.0
+
+The core [protects](../docs/scheduler-core.md#protected-objects) input files and outputs with `rerun = "never"`. The policy makes any other copy when it
+lowers the expected loss by more than its price: the time for which it takes a link, and up to 13 times that in a job whose links are the limit. It adds one at a time, up to six. `policy/copy_choice.cc` has the rule,
+`model/risk_model.cc` the probabilities, and `policy/replication.cc` decides when to apply the rule again.
+
+| Term | Estimate |
+|---|---|
+| Cost of a loss | The rerun of the producer and of its ancestors, plus the time for which the other workers would idle if the job is near its end. So a merge's small output is copied at its commit, and its large inputs late or never |
+| Time at risk | Until the job's forecast has the last consumer end. While a consumer is pending, at least its run time plus a quarter of the object's age |
+| Rate of losses | The higher of the last hour's and the last day's, apart for ephemeral workers. The minimum is 0.5% per worker and hour or 2% per campaign, whichever is more, and eight times that for ephemeral workers |
+| Bursts | Each further machine multiplies the rate by the learned probability that it is lost in the same burst |
+| Zones | A stated zone is lost with a probability of 8% per campaign, and each burst may be such a loss. A copy in another stated zone has 1.7 times the price |
+| Time limits | A certain loss. A worker is **ending** in the last tenth of its time, or in four times the time that its link needs for its replicas. Its copies then count for nothing |
+
+The outputs of one task are priced together, because the task reruns if any is lost. Only one that is 16 times smaller than their mean may get its copy first. A copy goes to a consumer's home if that is as good as another
+worker. The outputs of an ending worker go to a **successor**, which has at least twice its remaining time, or else to the [store](../docs/storage.md#the-store), the
+most valuable first. References, the outputs from which those of `rerun = "never"` descend, and results that have waited 3 s for a collector always get a second copy.
+A copy needs a disk that stays a quarter free, unless the loss that it prevents costs 500 times the copy. That factor falls as the rate of losses rises above its minimum. Such a copy is not evicted either.
+From 100 times, a copy is downloaded before the inputs of tasks.
+
+A task's outputs are reviewed when one loses a replica, when a holder begins to be ending, and when the accumulated risk says that the next copy may pay.
+The learned rates are journaled.

@@ -122,3 +122,5 @@ because it is simpler.
 On fleet, a slow pair can hold five downloads for 30 s, which then end together. Giving the oldest one most of the window did not
 help: 57, 61, 58, 66 and 54 s against 45, 66, 45, 76 and 48 s, with seeds 1 to 5 on 8 machines with 8 cores. It was removed. In one
 run the last 20 of 65 s waited for one pair of machines, while the other links were idle.
+
+In 0.6.0, a worker has 12 disk threads, and 2 more per network thread. They write the blocks of each replica in order. Network threads read only cached pages.

@@ -92,3 +92,19 @@ In the simulator a survey of 400 workers takes 16 ms of the event loop. For 4,00
 
 Learning from the job's own transfers was not built. They come after the first claims, and stop crossing once zones work.
 So a limit that appears later is noticed only by the next survey of an idle cluster.
+
+## The rules and constants of 0.6.0
+
+[Zones](../docs/workers.md#zones) are stated, or learned in a survey (`policy/zone_survey.cc`). It probes each worker with up to
+eight peers, first one pair at a time, which shows the limit of a path, and then all at once, which shows a shared link.
+`model/zone_clustering.cc` clusters both sets of rates, and takes the ratio between the rates within and between
+zones. The larger ratio, or 3 for stated zones, multiplies the time of a crossing in the choice of a source, and its cost in
+the planner. For the limit of a path, the planner takes the square root.
+A group belongs to the zone of its first claim, if that has about a worker for each part. Workers of other zones claim
+its parts only when they find nothing else. Learned zones are named `learned-1`, `learned-2` and so on.
+
+- A job that is submitted during a survey waits for it, for at most 2 s. Workers that join a running job are probed if that job
+  needs another 100 s. A probe counts only if neither of its workers had a transfer meanwhile. A worker without such a probe is in none of the learned zones.
+- The survey is repeated when the cluster has been idle for 10 s after a job, and the last one is 10 minutes old.
+- There is none with fewer than four workers, if all are on one machine, or, until the scheduler restarts, once any worker has `--zone`.
+- Rates that differ by less than a factor of 1.5, or by no more than their noise, give no zones.
