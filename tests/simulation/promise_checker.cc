@@ -1,3 +1,55 @@
+// The checks of this file and of the *_checks.cc files, by the promise or the rule that they cover:
+//
+// - Promise 1: An attempt starts only on bytes of one committed attempt per producer, and commits only if it succeeded
+//   on current inputs. A put returns only once it is durable, and a task is done only once its needed outputs were
+//   synced. A finished job's results fit one execution of the graph.
+// - Promise 2: The journal never has two different puts of one output in one attempt.
+// - Promise 3: No order deletes the last reported copy of a needed object, or its last durable one, and no worker
+//   deletes without an order. A task fails only for a cause that really occurred. A task with rerun=never is done only
+//   once its outputs are protected, no order lowers that protection or an input file's, and its commit is never undone.
+//   Its unprotected outputs are discarded only by a rollback, or once their worker has lacked them or been lost for
+//   --missing-input-timeout. One faulty worker cannot destroy an object that has been protected. The outputs of a rerun
+//   may yield to it on disks that the job overfills.
+// - Promise 4: 30 s after a job ends and the faults are over, no worker has its directory. A returning worker cleans up
+//   before it runs or serves.
+// - Promise 5: Two attempts of a task never run at once, and no lease ends later than one --lease after the scheduler
+//   last heard its worker. No task reruns while a healthy worker has its needed outputs, unless that worker was
+//   unreachable when a producer of its inputs finished a rerun, and has served no peer since. No healthy worker is
+//   declared lost or has an attempt discarded; faults of the scheduler excuse neither. Only a rerun whose needed
+//   outputs all have a copy on a worker that is not silent may be cancelled.
+// - Drains: Only a worker that got a signal keeps its files, and only for an irreplaceable object that is not protected
+//   without it. On large disks, it keeps none beside healthy peers that could protect it.
+// - Backup attempts: Only a task with `speculate` has two attempts, on two workers. One is dropped only after the
+//   other's success, or for a cause that ends any attempt. It uses no retry and never commits, and its processes and
+//   outputs go.
+// - Silent workers: Nothing reruns before 0.7 leases of silence. While a task's needed outputs all have a holder, its
+//   rerun uses no retry and changes no bytes. A loss counts only against a task that had started.
+// - Promise 6: Every transfer address is a worker's data port.
+// - Storage: The journal lists a stored copy only after a write of the object's bytes, and drops a needed one only
+//   after a fault. No listed copy is deleted, and nothing reruns for an output that has one. On a stable fleet with
+//   enough disk, nothing that can be recomputed goes to the store, unless a disk is half full before all workers have
+//   joined. 30 s after a job's end and the faults, its prefix and its incomplete uploads are gone. A finished job has a
+//   receipt for each task without results or consumers, and its keys have the bytes of their last receipts.
+// - Job keys: An attempt lacks an optional input only if its producer failed without ever committing. It gets the value
+//   of a `memory` list that its failures select, and no retry precedes its `retry_delay`.
+// - Held jobs: A held job runs nothing, ends only at its deadline, by a cancel or by a takeover, and on large disks
+//   keeps the inputs of its failed tasks. A takeover adopts exactly the unchanged tasks. It may omit, with its
+//   descendants, a task with rerun=never of which an output lacks a healthy holder or whose ancestor's rerun was
+//   rejected, and tasks with stored outputs if one of them may not fit beside the adopted ones. The checks of promise 1
+//   span both jobs.
+// - Disk limit: A worker admits no attempt or download beyond its limit, and exceeds it only after a task wrote more
+//   than its reservation.
+// - Admission: A submit is refused only if its input files fit no healthy worker. The scheduler discards a task's
+//   finished outputs at most once, never within its `disk` hint, and only if over half of a disk is held. A task fails
+//   alone only if its outputs take over half of a disk and do not fit beside the needed objects.
+// - Liveness: Once the faults are over, every job ends within a bound, which includes one absence timeout if a fault
+//   has replaced the directory of a worker that the job may await, and one for each damaged stored copy of an
+//   irreplaceable object. Only a job that does not fit may still wait for the space to keep two copies. A job or a task
+//   may fail for space only if the depth-first order, which the checker computes itself, does not fit.
+// - State: `Scheduler::check_invariants` holds, and no digest comparison finds a difference.
+//
+// A worker counts as unhealthy from a fault on it until 7 s after that fault. The scheduler cannot tell which end
+// corrupts a transfer, so after that fault it may suspect any worker.
 #include "simulation/promise_checker.h"
 
 #include <algorithm>
