@@ -43,7 +43,7 @@ The price is a needless rerun if the input changed between two jobs of the direc
 the directory is younger than the job, so a change before both the `collect` and the oldest result was missed. The manifest of 0.5.0 does not
 tell such a job from others, but each submit with the directory appends a header to `definitions`, and `collect` does not. So the stand-in now
 counts only if there are as many headers as jobs. A submit that failed after its append can still make up for a missing header
-(`upgrade_keeps_result_of_changed_input`). These two histories leave the same lines, and file times in the same order:
+(`upgrade_keeps_result_of_changed_input`). With the program of 0.5.0, these two histories left the same files and lines, apart from ids and checksums:
 
 1. The input changes, and then a job is submitted with the directory. Its result is right.
 2. The job is submitted without the directory and reads the input, which then changes. A submit of the same job with the directory fails, and `collect` fetches the result. It is stale.
