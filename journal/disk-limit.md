@@ -119,6 +119,44 @@ priority delays it no more than before.
 No sampler can be exact. On Linux 7.3, a large `write` extends the file by 2 MiB at once. A process that polled the size
 without a pause, and killed the writer at the first byte, found 4 MiB or more afterwards in 27 of 30 runs.
 
+## A stalled sample
+
+`test_limit_holds_in_a_sandbox_with_many_files` failed twice in CI, with 301 and 365 MB of 300. Its writer reaches over 3 GB/s and is
+normally killed at 210 to 280 MB, so a sample that is late by some tens of milliseconds explains both. The supervisor ignored the first 100 ms.
+After those it looked at the file system's free space, which rose whenever another test deleted its files.
+
+Steady load did not reproduce it: none of 74 runs failed at load averages of 40 to 100, 36 of them without the real-time priority. I first
+suspected a blind spot of the meter in nested directories, and then `atime` updates that wait for the file system's journal. The traces
+showed no blind spot, and that file system has no journal. They did show single samples of 15 to 110 ms with 1 ms of CPU time, in which even
+the real-time thread waited for a directory's lock in `getdents`. It also shares mutexes with threads of normal priority, and loses its own during a backlog.
+**Which of these delayed it in CI is unknown**, so the fix assumes that it can stall anywhere.
+
+The supervisor's watchdog now counts what the tasks write while a sample is late, from `write_bytes` in `/proc/PID/io`. It starts when the tasks can have used 5/8
+of the free space, and pauses them after another 1/8, or 4 MiB if that is more. They continue only when every sandbox has been measured again.
+It shares no lock with the worker, and has the real-time priority too. The next sample is also due from the start of the last one instead of from its end, because a
+stall inside a sample made old sizes look new.
+
+In these runs, ptrace stopped the sampling thread for 100 ms once the writer had reached a random size of 100 to 230 MB. The load average was 60 to 80.
+
+| Worker | Over 300 MB: one file | Many files | Many directories | Largest |
+|---|--:|--:|--:|--:|
+| Before | 12 of 12 | 5 of 12 | 7 of 12 | 608 MB |
+| Counting from 3/4 of the free space, with an allowance of 1/4 | 1 of 12 | 0 of 12 | 0 of 12 | 310 MB |
+| **From 5/8 with 1/8, and the pause lists only the tasks' trees instead of all processes** | 0 of 12 | 0 of 12 | 0 of 12 | 277 MB |
+
+The two changes of the last row were not measured apart. With the default limit, 3,000 empty tasks took 6.1 to 6.6 s against 6.4 to 6.7 s, and the supervisor 25 ms
+of CPU time in both. With a limit of 300 MB it took 110 to 140 ms instead of 25, since it wakes for each deadline. Four sleeping tasks under that limit cost the
+worker 12% of a CPU instead of 10%. In 150 tests of small disks and pauses, the counters paused a task only in the new test.
+
+| Not built | Why |
+|---|---|
+| A shorter grace for the free space | Other programs' writes would pause tasks at each late sample, and their deletes would still hide writes |
+| `wchar`, which also covers tmpfs | It counts pipes, and a pause can cut a pipeline's write short |
+| The sampler reads the counters as a baseline | It would cost every sample, while the assumed 5/8 cost nothing until one is late |
+| A timer that the sampler re-arms, so that the watchdog never wakes in vain | It would expire on the sampler's CPU, which may be the one that a hypervisor has stalled |
+
+The free space remains as the second check, because the counters miss tmpfs and `fallocate`. The bound still needs one of two threads in separate processes to run.
+
 ## The strict check on limits without a margin
 
 The history checker accepted a bounded excess below a limit of 32 MiB. With that allowance removed, the two cases without a hint of

@@ -17,6 +17,7 @@
 #include "base/log.h"
 #include "base/shortage.h"
 #include "runtime/task_pauser.h"
+#include "runtime/thread_priority.h"
 
 namespace handoff::worker {
 namespace {
@@ -148,7 +149,8 @@ void Supervisor::supervise(int socket, FreeSpace& free_space) {
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::sigprocmask(SIG_BLOCK, &all_signals, nullptr);
-  auto watchdog = std::make_unique<DiskWatchdog>(shared_->disk_allowance, free_space);
+  auto watchdog = std::make_unique<DiskWatchdog>(shared_->disk_allowance, free_space,
+                                                 std::bind_front(&Supervisor::list_task_roots, this));
   enforce_lease(socket, *watchdog);
   const bool are_tasks_gone = kill_tasks();
   if (shared_->deadline_us.load() != kExitDeadlineUs) {
@@ -174,8 +176,10 @@ void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
     log_error("{}", get_message(make_errno_status(errno, "the supervisor cannot create its timers and its signalfd")));
     ::_exit(1);
   }
-  TaskPauser pauser(std::bind_front(&Supervisor::list_pausable_processes, this),
+  bool is_disk_pause = false;
+  TaskPauser pauser([&] { return list_pausable_processes(/*is_urgent=*/is_disk_pause); },
                     std::bind_front(&Supervisor::kill_after_short_write, this));
+  ThreadPriority priority;  // Each millisecond before a pause lets a task write megabytes.
   TimeUs last_deadline_us = 0;
   TimeUs pause_timeout_us = kMinPauseTimeoutUs;
   TimeUs next_scan_us = 0;
@@ -193,8 +197,9 @@ void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
     itimerspec resume_expiry = make_expiry(is_frozen ? now_us + kScanIntervalUs : deadline_us);
     resume_expiry.it_interval = make_expiry(kScanIntervalUs).it_value;
     ::timer_settime(resume_timer, TIMER_ABSTIME, &resume_expiry, nullptr);
-    is_frozen ? pauser.pause_tasks(now_us >= deadline_us ? pause_timeout_us : kMinPauseTimeoutUs)
-              : pauser.resume_tasks();
+    is_disk_pause = is_frozen && now_us < deadline_us;
+    if (now_us >= deadline_us) priority.drop_priority();  // That pause can take kMaxPauseTimeoutUs.
+    is_frozen ? pauser.pause_tasks(is_disk_pause ? kMinPauseTimeoutUs : pause_timeout_us) : pauser.resume_tasks();
     if (get_time_us() >= next_scan_us) {
       update_group_sockets();
       next_scan_us = get_time_us() + kScanIntervalUs;
@@ -203,6 +208,7 @@ void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
     ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &expiry, nullptr);
     pollfd descriptors[] = {
         {signals, POLLIN, 0}, {socket, POLLIN, 0}, {timer, POLLIN, 0}, {watchdog.get_descriptor(), POLLIN, 0}};
+    priority.update_priority();
     ::poll(descriptors, std::size(descriptors), -1);
     if (descriptors[0].revents != 0) record_signals(signals);
     errno = 0;
@@ -215,6 +221,17 @@ ProcessSet Supervisor::list_sessions() const {
     if (const pid_t leader = slot.load(); leader != 0) sessions.insert(leader);
   }
   return sessions;
+}
+
+std::vector<pid_t> Supervisor::list_task_roots() const {
+  // The kernel gives orphans to the worker's main thread, and other threads start the tasks.
+  std::vector<pid_t> roots =
+      parse_process_ids(read_file(fmt::format("/proc/{0}/task/{0}/children", worker_)).value_or(""));
+  std::erase_if(roots, [this](pid_t root) { return root == ::getpid() || foreign_processes_.contains_process(root); });
+  for (const pid_t leader : list_sessions()) {
+    if (std::ranges::find(roots, leader) == roots.end()) roots.push_back(leader);
+  }
+  return roots;
 }
 
 void Supervisor::update_group_sockets() {
@@ -252,8 +269,8 @@ ProcessSet Supervisor::list_task_processes() const {
   return processes;
 }
 
-ProcessSet Supervisor::list_pausable_processes() const {
-  ProcessSet processes = list_task_processes();
+ProcessSet Supervisor::list_pausable_processes(bool is_urgent) const {
+  ProcessSet processes = is_urgent ? list_process_trees(list_task_roots()) : list_task_processes();
   // These are known without a descriptor.
   processes.merge(list_sessions());
   // The worker blocks on the child that mounts an overlay, and no command runs in the worker's session.

@@ -91,10 +91,13 @@ class Supervisor {
   // Takes the pending signals of the signalfd `signals`.
   void record_signals(int signals);
   ProcessSet list_sessions() const;
+  // Returns the tasks' first processes and their orphans. Thread-safe.
+  std::vector<pid_t> list_task_roots() const;
   // Gives each process group that a task has created a pair of kill sockets, and closes those of the ended groups.
   void update_group_sockets();
   ProcessSet list_task_processes() const;
-  ProcessSet list_pausable_processes() const;
+  // `is_urgent` skips the scan of all processes of the machine, which takes milliseconds.
+  ProcessSet list_pausable_processes(bool is_urgent) const;
   void kill_after_short_write(pid_t process) const;
   // Returns whether they are gone.
   bool kill_tasks() const;

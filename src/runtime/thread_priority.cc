@@ -35,6 +35,11 @@ void set_priority(bool is_real_time) {
 
 ThreadPriority::ThreadPriority() { set_priority(is_mostly_idle_); }
 
+void ThreadPriority::drop_priority() {
+  excess_cpu_time_us_ = kMaxExcessCpuTimeUs;
+  if (std::exchange(is_mostly_idle_, false)) set_priority(false);
+}
+
 void ThreadPriority::update_priority() {
   const TimeUs elapsed_us = get_time_us() - updated_at_us_;
   const TimeUs used_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - cpu_time_us_;

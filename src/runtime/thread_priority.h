@@ -11,9 +11,12 @@ namespace handoff::worker {
 class ThreadPriority {
  public:
   ThreadPriority();
+  ~ThreadPriority() { drop_priority(); }
 
   // To be called after each piece of work.
   void update_priority();
+  // To be called before a long piece of work. A later update restores the priority.
+  void drop_priority();
 
  private:
   TimeUs updated_at_us_ = get_time_us();

@@ -17,9 +17,10 @@ constexpr TimeUs kOpenFilesIntervalUs = 25 * kMillisecond;
 // These keep the 16,384 events of an inotify queue from overflowing.
 constexpr TimeUs kLargeSandboxIntervalUs = 50 * kMillisecond;
 constexpr TimeUs kChangingSandboxIntervalUs = 5 * kMillisecond;
-// Twice the rate at which one task can fill the page cache, so that it uses at most half of the free space between
-// two measurements.
-constexpr uint64_t kWriteBytesPerUs = 8000;
+// A measurement that ends within this time of being due is not late.
+constexpr TimeUs kMeasurementGraceUs = kMillisecond;
+// One write(2) can extend a file by 2 MiB at once, so a smaller allowance would only pause tasks more often.
+constexpr uint64_t kMinAllowanceBytes = 4 << 20;
 // The pause after a measurement is this many times its CPU time. For the disk it is at most kMaxPauseUs, and only once
 // the CPU time while the last growth, repeated kUrgentGrowthCount times, would fill the disk.
 constexpr int kPauseFactor = 10;
@@ -49,6 +50,7 @@ void UsageMonitor::add_sandbox(const std::shared_ptr<Sandbox>& sandbox) {
   const std::lock_guard lock(mutex_);
   measurements_.push_back(measurement);
   assumed_free_disk_bytes_ = std::max<uint64_t>(assumed_free_disk_bytes_, free_disk_bytes_);
+  renew_write_allowance();
   if (get_due_time(measurement->schedule) < disk_wakeup_us_) wake_disk_thread();
 }
 
@@ -58,6 +60,7 @@ void UsageMonitor::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_b
   releasing_disk_bytes_ = releasing_bytes;
   if (free_bytes >= assumed_free_disk_bytes_ / 2) return;
   const std::lock_guard lock(mutex_);
+  renew_write_allowance();
   wake_disk_thread();
 }
 
@@ -84,6 +87,7 @@ UsageMonitor::Schedule UsageMonitor::measure_disk(Measurement& measurement) {
   if (measurement.is_removed) return {};
   Sandbox& sandbox = *measurement.sandbox;
   DiskMeter& meter = *measurement.meter;
+  const TimeUs started_at_us = get_time_us();
   const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
   if (meter.is_large() || get_time_us() - measurement.open_files_found_at_us >= kOpenFilesIntervalUs) {
     meter.find_open_files(launcher_.list_processes(sandbox.process));
@@ -116,8 +120,9 @@ UsageMonitor::Schedule UsageMonitor::measure_disk(Measurement& measurement) {
   const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time_us;
   const bool is_urgent = growth_bytes > free_bytes / kUrgentGrowthCount;
   const TimeUs pause_us = std::min(is_urgent ? cpu_time_us : kPauseFactor * cpu_time_us, kMaxPauseUs);
-  return {.measured_at_us = get_time_us(),
-          .min_interval_us = std::max(pause_us, kMinIntervalUs),
+  // The sizes are as old as the start, because the thread may have been blocked or preempted after it read them.
+  return {.measured_at_us = started_at_us,
+          .min_interval_us = get_time_us() - started_at_us + std::max(pause_us, kMinIntervalUs),
           .max_interval_us = meter.had_events() ? kChangingSandboxIntervalUs
                              : meter.is_large() ? kLargeSandboxIntervalUs
                                                 : kTickIntervalUs};
@@ -133,9 +138,34 @@ bool UsageMonitor::has_largest_overrun(const Sandbox& sandbox) {
                               [&](const auto& other) { return get_overrun(*other->sandbox) > overrun_bytes; });
 }
 
+// Returns the time in which the tasks can use half of the free space.
+TimeUs UsageMonitor::get_fill_time() const {
+  return static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / std::max<size_t>(measurements_.size(), 1));
+}
+
 TimeUs UsageMonitor::get_due_time(const Schedule& schedule) const {
-  const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / measurements_.size());
-  return schedule.measured_at_us + std::clamp(fill_time_us, schedule.min_interval_us, schedule.max_interval_us);
+  return schedule.measured_at_us +
+         std::max(std::min(get_fill_time(), schedule.max_interval_us), schedule.min_interval_us);
+}
+
+bool UsageMonitor::has_backlog() const {
+  return std::ranges::any_of(measurements_, [](const auto& other) { return other->schedule.has_backlog; });
+}
+
+void UsageMonitor::renew_write_allowance() {
+  // Files that a backlog hides may already use the space that seems free.
+  if (has_backlog()) return;
+  TimeUs measured_at_us = get_time_us();
+  TimeUs due_us = INT64_MAX;
+  for (const auto& measurement : measurements_) {
+    measured_at_us = std::min(measured_at_us, measurement->schedule.measured_at_us);
+    due_us = std::min(due_us, get_due_time(measurement->schedule) + kMeasurementGraceUs);
+  }
+  // The tasks can use 5/8 of the free space before the counting starts. The last quarter covers the time to pause them.
+  DiskAllowance& allowance = launcher_.get_supervisor().get_disk_allowance();
+  allowance.max_written_bytes = std::max(free_disk_bytes_ / 8, kMinAllowanceBytes);
+  allowance.set_counting_start(std::max(due_us, measured_at_us + get_fill_time() * 5 / 4));
+  allowance.measured_at_us = measured_at_us;
 }
 
 void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
@@ -152,11 +182,11 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
                                                [this](const auto& other) { return get_due_time(other->schedule); });
     const TimeUs now_us = get_time_us();
     disk_wakeup_us_ = next == measurements_.end() ? now_us + kTickIntervalUs : get_due_time((*next)->schedule);
-    // Files that a backlog hides may already use the space that seems free.
-    if (std::ranges::none_of(measurements_, [](const auto& other) { return other->schedule.has_backlog; })) {
+    if (!has_backlog()) {
       allowance.min_free_bytes = min_free_bytes;
       allowance.renewal_due_us = std::max(now_us, disk_wakeup_us_);
     }
+    renew_write_allowance();
     if (now_us < disk_wakeup_us_) {
       // A program that fills the file system often deletes its file at once, and a success must not miss that moment.
       const TimeUs fill_time_us = std::max(static_cast<TimeUs>(file_system_bytes / kWriteBytesPerUs), kMillisecond);

@@ -32,7 +32,7 @@ class UsageMonitor {
  private:
   // The next disk measurement is due within these bounds, and sooner the less space is free.
   struct Schedule {
-    TimeUs measured_at_us = 0;  // Or added.
+    TimeUs measured_at_us = 0;  // The start of the measurement, or when the sandbox was added.
     TimeUs min_interval_us = 0;
     TimeUs max_interval_us = 0;
     bool has_backlog = false;
@@ -56,6 +56,10 @@ class UsageMonitor {
   void report_background_processes(Measurement& measurement);
   bool has_largest_overrun(const Sandbox& sandbox);
   void wake_disk_thread();
+  // These four require `mutex_`.
+  bool has_backlog() const;
+  void renew_write_allowance();
+  TimeUs get_fill_time() const;
   TimeUs get_due_time(const Schedule& schedule) const;
 
   EventLoop& loop_;

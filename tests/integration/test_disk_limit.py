@@ -4,6 +4,7 @@ import ctypes
 import os
 import re
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -126,6 +127,39 @@ def test_limit_holds_while_the_worker_is_stopped(start_cluster, tmp_path):
         (tmp_path / "stopped").touch()
         wait_until(lambda: stat_path.read_text().split()[2] in "TZ", "the task is frozen or has exited")
         assert limit_megabytes / 4 < (tmp_path / "megabytes").stat().st_size <= limit_megabytes
+    finally:
+        worker.process.send_signal(signal.SIGCONT)
+    assert wait_for_outcome(cluster, 1) == "disk_full"
+
+
+def read_written_bytes():
+    return int(re.search(r"^write_bytes: (\d+)", Path("/proc/self/io").read_text(), re.MULTILINE)[1])
+
+
+def test_space_that_another_program_frees_does_not_hide_writes_from_a_stopped_worker(start_cluster, tmp_path):
+    limit_megabytes = 200
+    earlier_bytes = read_written_bytes()
+    (tmp_path / "filler").write_bytes(b"x")
+    if read_written_bytes() == earlier_bytes:
+        pytest.skip("/proc/PID/io does not count writes to the temporary directory, as on tmpfs")
+    subprocess.run(["fallocate", "--length", f"{4 * limit_megabytes}MB", tmp_path / "filler"], check=True)
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease", "600s"])
+    worker = cluster.start_worker("--disk-limit", f"{limit_megabytes}MB")
+    (tmp_path / "megabytes").touch()
+    command = (
+        f"echo $$ > {tmp_path}/new; mv {tmp_path}/{{new,leader}}; {make_wait_command(tmp_path / 'stopped')}; "
+        f"for _ in {{1..250}}; do head -c 1MB /dev/zero >> scratch; echo >> {tmp_path}/megabytes; sleep 0.01; done"
+    )
+    cluster.submit([{"name": "t", "command": command}])
+    wait_until((tmp_path / "leader").exists)
+    stat_path = Path("/proc", (tmp_path / "leader").read_text().strip(), "stat")
+    worker.process.send_signal(signal.SIGSTOP)
+    try:
+        os.waitpid(worker.process.pid, os.WUNTRACED)
+        (tmp_path / "filler").unlink()
+        (tmp_path / "stopped").touch()
+        wait_until(lambda: stat_path.read_text().split()[2] in "TZ", "the task is frozen or has exited")
+        assert (tmp_path / "megabytes").stat().st_size <= limit_megabytes
     finally:
         worker.process.send_signal(signal.SIGCONT)
     assert wait_for_outcome(cluster, 1) == "disk_full"
