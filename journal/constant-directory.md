@@ -30,11 +30,24 @@ within a script. The options were decided by those cases.
 | Every task on a worker that is root, which needs no user namespace | `sudo` works and `docker run -v $PWD:/data` does not. Workers under Slurm would never have the path |
 | The same, with the real path in `$PWD`, which Bash keeps because the inode is the same | `realpath` and Python's `os.getcwd` still give the daemon the constant path |
 | Every task on a worker without a Docker socket | A guess again, which misses `ssh`, `srun` and set-user-ID programs |
-| Only a step with `constant_directory = true` | Built second (`f33f987a`). It breaks no script, but nobody learns of the key before a lost worker has rolled back a batch |
-| **Every attempt of a task that may have an overlay; `constant_directory = false` declines both** | Chosen. One predicate, that of 0.5.0's overlays, decides the namespace, and no attempt differs from another |
+| Every attempt of a task that may have an overlay; `constant_directory = false` declines both | Built third (`3a1c48a2`), because nobody learns of a key before a lost worker has rolled back a batch. It gave [wrong results](#why-it-is-not-the-default) |
+| The same, at a path that the daemon cannot create | Docker would fail instead of mounting an empty directory. Names from `$PWD` still collide |
+| The constant path only in a rerun | The first attempt has already written its own path |
+| **Only a step or a job with `constant_directory = true`, and every `container`** | Chosen, and first built in `f33f987a`. It breaks no script |
 
-No default can both change the path and keep it, so a script that hides `sudo` or Docker needs the key, and the changelog has that step. In 0.5.0 such a script already
-failed its first attempt whenever its inputs had an overlay. A worker that cannot mount runs the task at its real path, which costs a rollback at most.
+A worker that cannot mount runs the task at its real path, which costs a rollback at most.
+
+## Why it is not the default
+
+A reviewer (a model) named two wrong results with exit code 0, in commands that were right in 0.5.0. A script that hides `docker run -v $PWD:...` reads an empty directory,
+and two tasks that derive a shared scratch name from `$PWD` overwrite each other's file. The second follows from any constant path: samtools and the script both call
+`getcwd`, and one needs the same answer in all attempts where the other needs a different one. A path that is constant per task, such as one with a hash of its name,
+still collides between two jobs and with a backup attempt, and leaves the Docker case.
+
+Without the key, the worst case is a rollback, or a resume that fails once. Both messages now name the key, which answers the objection to this option.
+The variant-calling example sets it for the step that writes CRAM files. WDL follows the same rule with `--constant-directory`, because a command without an image can do both things too.
+
+The list of eight program names no longer decides the path. It stays for 0.5.0's purpose: such a command gets hard links instead of an overlay, which would hide its inputs from a daemon.
 
 ## Cost
 
@@ -44,15 +57,10 @@ mounts have changed, because those need not propagate, and when `/var/opt` has c
 The table has the CPU seconds of a worker with 8 CPUs and of its tasks, for 4,001 small tasks. They are medians of five alternating runs on a machine with
 a load of about 60, where single runs differed by up to 14% and the wall times by a factor of two.
 
-| Tasks | Before | After |
+| Tasks | Real path | Constant path |
 |---|--:|--:|
 | `echo a > out/x`, and the worker is root | 15.5 | 16.3 |
 | The same, with a user namespace | 16.0 | 15.9 |
 | `install -d -m700 out out/x`, whose sandbox cannot be reused, as root | 20.7 | 25.0 |
 
 So a new namespace costs about 1 ms. A task pays that if its predecessor in the sandbox has failed or has run for over a second.
-
-## What the default costs
-
-A reviewer (a model) named two wrong results with exit code 0: a script that hides `docker run -v $PWD:...` reads an empty directory, and tasks that derive a shared scratch name
-from `$PWD` collide. The second follows from any constant path. The first could fail instead, if the path lay where the daemon cannot create it; that was not built.

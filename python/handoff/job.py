@@ -121,6 +121,7 @@ class Job:
         store: str | Literal[False] | None = None,
         container: str | os.PathLike[str] | Literal[False] | None = None,
         speculate: bool | None = None,
+        constant_directory: bool | None = None,
     ) -> None:
         keys = {
             "name": name,
@@ -131,6 +132,7 @@ class Job:
             "store": store,
             "container": _resolve_image(container),
             "speculate": speculate,
+            "constant_directory": constant_directory,
         }
         self._keys = _convert_arguments(f"job {name!r}", keys)
         self._files: dict[str, str] = {}

@@ -91,6 +91,7 @@ void GraphBuilder::set_job_keys(const JobKeys& keys, JobFormat format) {
   data_.job.priority = keys.priority;
   container_table_.set_default(keys.container, &data_);
   speculates_ = keys.speculate;
+  has_constant_directory_ = keys.constant_directory;
   if (keys.store_url) data_.store_url = *keys.store_url;
   data_.job.max_failed_tasks = keys.max_failed_tasks;
   if (keys.hold_on_failure_ms > 0) data_.hold_on_failure_ms = {keys.hold_on_failure_ms};
@@ -423,9 +424,14 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
   if (!is_plain_array_) add_source_path(job_path_);
   container_table_.apply_default(&data_);
+  const auto resolve_flag = [](uint16_t flag, bool job_default) {
+    return flag == 0 ? job_default : flag != kFlagDisabled;
+  };
   for (TaskTemplate& step : data_.templates) {
     const bool can_rerun = step.kind == TemplateKind::kCommand && step.rerun != static_cast<uint8_t>(RerunMode::kNever);
-    step.speculate = can_rerun && step.speculate != kSpeculationDisabled && (step.speculate != 0 || speculates_);
+    step.speculate = can_rerun && resolve_flag(step.speculate, speculates_);
+    step.constant_directory = step.kind == TemplateKind::kCommand && step.has_wrapper == 0 &&
+                              resolve_flag(step.constant_directory, has_constant_directory_);
   }
   add_imports();
   if (options_.hash_files) add_spellings(&data_);

@@ -113,7 +113,8 @@ class GraphBuilder {
   const std::string job_path_;
   const CompileOptions& options_;
   GraphData data_;
-  bool speculates_ = false;  // The default of the job.
+  bool speculates_ = false;              // The default of the job.
+  bool has_constant_directory_ = false;  // Likewise.
   absl::flat_hash_map<std::string, StringId> string_ids_;
   absl::flat_hash_map<StringId, uint32_t> array_indexes_;
   std::vector<uint32_t> array_sizes_;

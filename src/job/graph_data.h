@@ -57,7 +57,9 @@ struct TaskTemplate {
   // Versions 3 and 4 of the stored format end here.
   uint32_t container = 0;  // One more than an index into GraphData::containers. 0: none.
   uint16_t speculate = 0;
-  uint16_t keeps_real_path = 0;  // The step has `constant_directory = false`.
+  // Makes a tool that records its working directory reproducible. Off by default, because such a path is neither unique
+  // nor valid outside the task. See journal/constant-directory.md.
+  uint16_t constant_directory = 0;
 };
 
 struct TaskRecord {

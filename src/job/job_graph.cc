@@ -473,7 +473,7 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   spec->set_timeout_ms(source.timeout_ms);
   spec->set_keep_logs(source.keep_logs);
   spec->set_copy_inputs(source.copy_inputs);
-  spec->set_keeps_real_path(source.keeps_real_path);
+  spec->set_constant_directory(source.constant_directory);
   spec->set_has_wrapper(source.has_wrapper);
   spec->set_wrapper_length(source.wrapper_length);
   spec->set_kills_background(source.background == BackgroundMode::kKill);

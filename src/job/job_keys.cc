@@ -324,9 +324,9 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"container", HANDOFF_KEY_PARSER(keys->command.container = parse_container(value, key))},
     {"keep_logs", HANDOFF_KEY_PARSER(keys->command.settings.keep_logs = parse_boolean(value, key))},
     {"copy_inputs", HANDOFF_KEY_PARSER(keys->command.settings.copy_inputs = parse_boolean(value, key))},
-    {"constant_directory", HANDOFF_KEY_PARSER(keys->command.settings.keeps_real_path = !parse_boolean(value, key))},
-    {"speculate",
-     HANDOFF_KEY_PARSER(keys->command.settings.speculate = parse_boolean(value, key) ? 1 : kSpeculationDisabled)},
+    {"constant_directory",
+     HANDOFF_KEY_PARSER(keys->command.settings.constant_directory = parse_boolean(value, key) ? 1 : kFlagDisabled)},
+    {"speculate", HANDOFF_KEY_PARSER(keys->command.settings.speculate = parse_boolean(value, key) ? 1 : kFlagDisabled)},
     {"max_concurrent", HANDOFF_KEY_PARSER(keys->max_concurrent = parse_integer(value, key, 0, INT32_MAX))},
 };
 
@@ -397,6 +397,7 @@ const KeyParser<JobKeys> kJobParsers[] = {
     {"store", parse_store},
     {"container", HANDOFF_KEY_PARSER(keys->container = parse_container(value, key))},
     {"speculate", HANDOFF_KEY_PARSER(keys->speculate = parse_boolean(value, key))},
+    {"constant_directory", HANDOFF_KEY_PARSER(keys->constant_directory = parse_boolean(value, key))},
     {"files", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->files))},
     {"external", HANDOFF_KEY_PARSER(parse_files(value, key, &keys->external); keys->has_external_table = true)},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
@@ -431,6 +432,10 @@ void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   set_retries(keys);
   if (command.settings.speculate == 1 && command.settings.rerun == static_cast<uint8_t>(RerunMode::kNever))
     reject_key({"speculate"}, R"(speculate = true may run a task twice, which rerun = "never" forbids)");
+  // Each of these keys decides which mounts the command sees.
+  if (command.settings.constant_directory == 1 && command.settings.has_wrapper != 0)
+    reject_key({"constant_directory"},
+               R"(constant_directory = true excludes "wrapper"; move the wrapper into "command")");
   warn_of_wildcards("outputs", keys->outputs, keys);
   warn_of_wildcards("optional_outputs", keys->optional_outputs, keys);
 }
@@ -463,7 +468,8 @@ bool is_job_line(const Value& object) {
   return !object.HasMember("command") &&
          (object.HasMember("files") || object.HasMember("external") || object.HasMember("env") ||
           object.HasMember("priority") || object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure") ||
-          object.HasMember("store") || object.HasMember("container") || object.HasMember("speculate"));
+          object.HasMember("store") || object.HasMember("container") || object.HasMember("speculate") ||
+          object.HasMember("constant_directory"));
 }
 
 }  // namespace handoff

@@ -17,8 +17,8 @@ namespace handoff {
 
 enum class JobFormat { kToml, kJsonLines };
 
-// The provisional TaskTemplate::speculate of `speculate = false`, which overrides the default of the job.
-inline constexpr uint16_t kSpeculationDisabled = 2;
+// The provisional TaskTemplate::speculate or constant_directory of `false`, which overrides the default of the job.
+inline constexpr uint16_t kFlagDisabled = 2;
 
 // What a task executes, and under which settings.
 struct TaskCommand {
@@ -69,6 +69,7 @@ struct JobKeys {
   std::optional<std::string> store_url;  // Empty for `false`.
   std::optional<std::string> container;  // Likewise.
   bool speculate = false;
+  bool constant_directory = false;
   FileEntries files;
   FileEntries external;
   bool has_external_table = false;  // It may be empty.

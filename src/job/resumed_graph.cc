@@ -201,7 +201,7 @@ uint64_t hash_job_definition(const JobGraph& graph) {
   // Version 3 of the encoding lacks these flags. The fingerprints cover the other later fields of a template.
   for (size_t index = 0; index < data.templates.size(); ++index) {
     if (data.templates[index].speculate) external_hash += mix_bits(index + 1);
-    if (data.templates[index].keeps_real_path) external_hash += mix_bits(~index);
+    if (data.templates[index].constant_directory) external_hash += mix_bits(~index);
   }
   // These strings are the last ones, and depend on the release and on the files.
   absl::flat_hash_set<StringId> appended_strings;

@@ -139,9 +139,7 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
     return launcher_.list_processes(handle).contains(process);
   };
   sandbox->assign = std::move(effect.assign);
-  const pb::TaskSpec& spec = sandbox->get_spec();
-  sandbox->has_constant_path =
-      constant_paths_.is_available() && !spec.has_import_source() && !needs_host_namespaces(spec);
+  sandbox->has_constant_path = sandbox->get_spec().constant_directory() && constant_paths_.is_available();
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
   replicas_.get_page_cache().record_event(PageCache::Event::kPinned, sandbox->inputs);

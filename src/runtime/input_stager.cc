@@ -28,12 +28,11 @@ constexpr TimeUs kMaxUnverifiedWaitUs = kSecond;
 constexpr std::array<std::string_view, 8> kHostPrograms = {"apptainer", "docker",      "fusermount", "nerdctl",
                                                            "podman",    "singularity", "ssh",        "sudo"};
 
-}  // namespace
-
 bool needs_host_namespaces(const pb::TaskSpec& spec) {
-  return spec.has_wrapper() || spec.has_container() || spec.copy_inputs() || spec.keeps_real_path() ||
-         names_program(spec, kHostPrograms);
+  return spec.has_wrapper() || spec.has_container() || names_program(spec, kHostPrograms);
 }
+
+}  // namespace
 
 // Stages the inputs of one attempt. Paths are relative to its working directory.
 class InputStager::Run {

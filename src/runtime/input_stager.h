@@ -39,9 +39,6 @@ struct StagedInputs {
   uint64_t copy_bytes = 0;  // Of `copies`, for which the attempt is charged.
 };
 
-// Whether the task must have the worker's own mount and user namespaces.
-bool needs_host_namespaces(const pb::TaskSpec& spec);
-
 // Thread-safe.
 class InputStager {
  public:

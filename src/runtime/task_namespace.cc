@@ -153,10 +153,10 @@ ConstantPaths::ConstantPaths(const std::string& scratch_path)
     remove_recursively(scratch_path).IgnoreError();
     if (!status.ok()) continue;
     has_user_namespace_ = has_user_namespace;
-    log_info("tasks run in {}/work", kConstantSandboxPath);
+    log_info("tasks with constant_directory run in {}/work", kConstantSandboxPath);
     return;
   }
-  log_info("the working directory differs between attempts, because no mount namespace is available: {}",
+  log_info("constant_directory has no effect on this worker, because no mount namespace is available: {}",
            get_message(status));
 }
 

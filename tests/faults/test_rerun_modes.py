@@ -32,6 +32,8 @@ def test_finished_consumers_rerun_only_if_needed(cluster, workload, is_random, r
     assert cluster.count_attempts() == expected
     changes = cluster.get_json("events", job_id, "--kind", "output_changed")
     assert ("producer" in [event["task"] for event in changes]) == is_random
+    hinted_tasks = [event["task"] for event in changes if "constant_directory=true" in event["message"]]
+    assert hinted_tasks == (["producer"] if expected_early_count == 2 else [])
     cluster.check_promises()
 
 

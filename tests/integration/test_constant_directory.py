@@ -1,15 +1,20 @@
-"""Where the worker can create a mount namespace, every attempt has the same working directory."""
+"""Where the worker can create a mount namespace, every attempt with `constant_directory` has the same path."""
 
 import os
 import subprocess
 
 import pytest
 from harness import make_wait_command, read_tree, wait_until
-from test_inputs import LAUNCHERS, make_task
+from test_inputs import LAUNCHERS
+from test_inputs import make_task as make_default_task
 
 DIRECTORY = "/var/opt/handoff-task/work"
 LARGE_SOURCE = {"name": "large", "command": "head -c 2MB /dev/urandom > out/x", "outputs": ["x"]}
 SAM = "@SQ\tSN:1\tLN:8\nread\t0\t1\t1\t60\t4M\t*\t0\t0\tACGT\tIIII\n"
+
+
+def make_task(name, command, inputs, **keys):
+    return make_default_task(name, command, inputs, constant_directory=True, **keys)
 
 
 def start_worker(cluster, name="worker", launcher=(), cpus=2):
@@ -57,29 +62,50 @@ def test_paths_are_constant_and_private(start_cluster, results, mode):
     }
 
 
-def test_tasks_that_may_need_the_workers_namespaces_have_the_real_path(start_cluster, results):
+def test_default_path_is_unique_and_valid_outside_the_task(start_cluster, tmp_path, results):
+    """This process reads through `$PWD` as the Docker daemon would, while both tasks run."""
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster)
+    scratch = f'{tmp_path}/scratch-$(pwd | md5sum | cut -d" " -f1)'
+    command = f"""
+        echo $HANDOFF_TASK_NAME | tee f > {scratch}; ln -s "$PWD" {tmp_path}/$HANDOFF_TASK_NAME.link
+        {make_wait_command(tmp_path / "gate")}; cat {scratch} > out/x
+    """
+    job_id = cluster.submit([make_default_task(name, command, []) for name in "ab"])
+    for name in "ab":
+        wait_until((tmp_path / f"{name}.link").is_symlink)
+        assert (tmp_path / f"{name}.link/f").read_text() == f"{name}\n"
+    (tmp_path / "gate").touch()
+    cluster.run("collect", job_id, "--results", results)
+    assert read_tree(results) == {"a/x": "a\n", "b/x": "b\n"}
+
+
+def test_only_the_key_decides_the_path(start_cluster, results):
     cluster = start_cluster(worker_count=0)
     worker = start_worker(cluster)
-    tasks = [
-        make_task("wrapper", "pwd > out/x", [], wrapper=["env"]),
-        make_task("copies", "pwd > out/x", [], copy_inputs=True),
-        make_task("daemon", "pwd > out/x  # docker", []),
-        make_task("declared", "pwd > out/x", [], constant_directory=False),
-        make_task("third-attempt", "pwd > out/x; ((HANDOFF_ATTEMPT == 3))", [], retries=2),
-    ]
+    cases = {
+        "plain": ("", [], {}),
+        "copies": ("", ["large/x"], {"copy_inputs": True}),
+        "daemon": ("# docker", ["large/x"], {}),
+        "third-attempt": ("((HANDOFF_ATTEMPT == 3))", [], {"retries": 2}),
+    }
+    tasks = [LARGE_SOURCE, make_default_task("default-wrapper", "pwd > out/x", [], wrapper=["env"])]
+    for name, (ending, inputs, keys) in cases.items():
+        tasks.append(make_task(name, f"pwd > out/x; {ending}", inputs, **keys))
+        tasks.append(make_default_task(f"default-{name}", f"pwd > out/x; {ending}", inputs, **keys))
     outputs = run_tasks(cluster, tasks, results)
-    assert outputs.pop("third-attempt") == DIRECTORY
-    assert len(outputs) == 4 and all(path.startswith(f"{worker.directory}/jobs/") for path in outputs.values())
+    assert [outputs.pop(name) for name in cases] == [DIRECTORY] * len(cases)
+    assert len(outputs) == 5 and all(path.startswith(f"{worker.directory}/jobs/") for path in outputs.values())
 
 
 @pytest.mark.parametrize("mode", ["default", "user"])
-def test_task_that_declines_the_path_has_the_namespaces_of_its_worker(start_cluster, results, mode):
+def test_task_without_the_key_has_the_namespaces_of_its_worker(start_cluster, results, mode):
     """Set-user-ID programs need the worker's user namespace, and a daemon that gets `$PWD` its mounts."""
     cluster = start_cluster(worker_count=0)
     worker = start_worker(cluster, launcher=LAUNCHERS[mode])
-    task = make_task("t", "readlink /proc/self/ns/{user,mnt} > out/x", ["large/x"], constant_directory=False)
+    task = make_default_task("t", "readlink /proc/self/ns/{user,mnt} > out/x", [])
     expected_namespaces = [os.readlink(f"/proc/{worker.process.pid}/ns/{name}") for name in ("user", "mnt")]
-    assert run_tasks(cluster, [LARGE_SOURCE, task], results)["t"].split() == expected_namespaces
+    assert run_tasks(cluster, [task], results)["t"].split() == expected_namespaces
 
 
 def test_worker_without_namespaces_uses_the_real_path(start_cluster, results):

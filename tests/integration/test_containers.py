@@ -75,7 +75,7 @@ def test_task_has_its_variables_paths_and_devices(cluster, start_worker, registr
         resources={"gpu": 1},
     )
     tasks += make_tasks({"own-path": 'echo "$PATH" > out/x'}, env={"PATH": "/bin:/task"})
-    tasks += make_tasks({"host": "[ ! -e /label ]; pwd > out/x"}, container=False)
+    tasks += make_tasks({"host": "[ ! -e /label ]; pwd > out/x"}, container=False, constant_directory=True)
     job = [{"container": registry.url + ":1", "external": {"db": str(database)}}, *tasks]
     cluster.run("run", cluster.write_job(job), "--results", results)
     outputs = read_tree(results)

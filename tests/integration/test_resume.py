@@ -154,7 +154,7 @@ def test_nondeterministic_ancestor_fails_once_and_then_reruns_descendants(cluste
     pipeline.resume(SPLIT_JOB)
     (results / "copy/b/seed").unlink()
     assert pipeline.resume(SPLIT_JOB, exit_code=1) == ["split"]
-    assert "task split failed: its outputs differ" in pipeline.stderr
+    assert "task split failed: its outputs differ" in pipeline.stderr and "constant_directory=true" in pipeline.stderr
     assert read_tree(results) == {"copy/a/seed": "1\n"}
     for job_id in (3, 4):
         assert pipeline.resume(SPLIT_JOB) == ["copy/a", "copy/b", "split"]

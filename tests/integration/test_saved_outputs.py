@@ -27,9 +27,8 @@ def test_undeclared_chunk_in_a_moved_input_directory_fails_the_task(start_cluste
 def test_late_write_to_a_finished_sandbox_reaches_no_other_task(start_cluster, tmp_path, results):
     cluster = start_cluster(worker_count=1, cpus=1)
     names = [f"t{index}" for index in range(6)]
-    record_path = f"echo $HANDOFF_PUT_DIRECTORY/work >> {tmp_path}/paths"
     tasks = [
-        {"name": name, "command": f"{record_path}; touch out/y", "outputs": ["y"], "inputs": inputs}
+        {"name": name, "command": f"pwd >> {tmp_path}/paths; touch out/y", "outputs": ["y"], "inputs": inputs}
         for name, inputs in zip(names, [[], *([f"{name}/y"] for name in names)], strict=False)
     ]
     command = f"touch {tmp_path}/started; {make_wait_command(tmp_path / 'written')}; echo own >> out/x"

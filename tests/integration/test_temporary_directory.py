@@ -43,8 +43,8 @@ def test_container_that_a_command_starts_has_the_directory_with_the_working_dire
     plain_script.write_text(f'{CONTAINER} {BIND} "$@"')
     outputs = run_tasks(
         make_task("direct", f'test -e "$({CONTAINER} {BIND} mktemp)"; touch out/x'),
-        make_task("script", f'test -e "$(bash {script} mktemp)"; touch out/x', copy_inputs=True),
-        make_task("constant-path", f'test -e "$(bash {plain_script} mktemp)"; touch out/x'),
+        make_task("script", f'test -e "$(bash {script} mktemp)"; touch out/x'),
+        make_task("constant", f'test -e "$(bash {plain_script} mktemp)"; touch out/x', constant_directory=True),
     )
     assert len(outputs) == 3
 
@@ -82,7 +82,7 @@ def test_java_uses_the_directory_unless_the_user_names_another(run_tasks, worker
 def test_cancel_deletes_the_temporary_files_of_java(start_cluster, tmp_path):
     command = f'realpath "$({PRINT_JAVA_DIRECTORY})" > {tmp_path}/new; mv {tmp_path}/{{new,path}}; sleep 600'
     cluster = start_cluster(worker_count=1)
-    cluster.submit([{"name": "t", "command": command, "copy_inputs": True}])  # Without the constant path.
+    cluster.submit([{"name": "t", "command": command}])
     wait_until((tmp_path / "path").exists)
     directory = Path((tmp_path / "path").read_text().strip())
     assert directory.is_relative_to(cluster.directory)

@@ -82,6 +82,18 @@ def test_stalled_run_excludes_a_later_one_from_its_results_directory(tmp_path):
     assert json.loads((tmp_path / "results/outputs.json").read_text()) == {"main.count": 1}
 
 
+@pytest.mark.parametrize("options", [[], ["--constant-directory"]])
+def test_only_the_option_makes_the_directory_constant(tmp_path, options):
+    if subprocess.run(["unshare", "--map-current-user", "--mount", "true"]).returncode != 0:
+        pytest.skip("this machine has no user namespaces")
+    text = """version 1.1
+    task main {
+        command <<< [[ $PWD = /var/opt/* ]] && echo true || echo false >>>
+        output { Boolean is_constant = read_boolean(stdout()) }
+    }"""
+    assert run_workflow(tmp_path, text, None, *options) == {"main.is_constant": bool(options)}
+
+
 def test_subworkflow_with_structs_and_nested_scatters(tmp_path):
     (tmp_path / "reads.txt").write_text("ACGT\n")
     (tmp_path / "library.wdl").write_text("""version 1.0

@@ -58,7 +58,7 @@ def test_temporary_directory_is_private_short_and_deleted(start_cluster, tmp_pat
     worker = cluster.start_worker(name="w" * 100, cpus=1)
     use_socket = make_python_command("import multiprocessing.connection as c; c.Listener(family='AF_UNIX').close()")
     command = f'[ -z "$(ls -A "$TMPDIR")" ]; {use_socket}; stat -Lc %a "$TMPDIR" > out/x; realpath $(mktemp) >> out/x'
-    tasks = [make_task(f"t{index}", command, copy_inputs=True) for index in range(3)]  # These have real paths.
+    tasks = [make_task(f"t{index}", command) for index in range(3)]
     tasks.append(make_task("own", 'echo "$TMPDIR" > out/x', env={"TMPDIR": str(tmp_path)}))
     cluster.run("run", cluster.write_job(tasks), "--results", results)
     outputs = read_tree(results)
@@ -72,8 +72,7 @@ def test_temporary_directory_is_private_short_and_deleted(start_cluster, tmp_pat
 def test_temporary_files_go_with_a_cancel_and_their_link_with_the_worker(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=0)
     worker = cluster.start_worker(name="w" * 100)
-    command = f"mktemp > {tmp_path}/new; mv {tmp_path}/{{new,path}}; sleep 600"
-    cluster.submit([{"name": "t", "command": command, "copy_inputs": True}])  # Without the constant path.
+    cluster.submit([{"name": "t", "command": f"mktemp > {tmp_path}/new; mv {tmp_path}/{{new,path}}; sleep 600"}])
     wait_until((tmp_path / "path").exists)
     path = Path((tmp_path / "path").read_text().strip())
     [link] = filter(Path.is_symlink, path.parents)
@@ -202,8 +201,7 @@ def test_temporary_cluster_respects_cgroup_limits(stopped_cluster, tmp_path, res
 
 def test_reused_sandbox_has_no_logs_or_lists_of_the_previous_attempt(start_cluster, tmp_path, results):
     cluster = start_cluster(worker_count=1, cpus=1)
-    link_list = f'ln "$HANDOFF_PUT_DIRECTORY/outputs.tsv" {tmp_path}/link-$$'  # A link cannot cross the mount.
-    changes = ['echo old; seq 99 >> "$HANDOFF_OUTPUTS"', link_list, "chmod 0 ../std*"]
+    changes = ['echo old; seq 99 >> "$HANDOFF_OUTPUTS"', f'ln "$HANDOFF_OUTPUTS" {tmp_path}/link-$$', "chmod 0 ../std*"]
     command = 'cat ../stdout "$HANDOFF_OUTPUTS" > out/x; [[ $(stat -c %A ../stdout) = -rw* ]]'
     tasks = [make_task(f"t{index}", f"{command}; {change}") for index, change in enumerate(changes * 7)]
     cluster.run("run", cluster.write_job(tasks), "--results", results)

@@ -125,8 +125,7 @@ def test_leftover_process_cannot_change_output(run_job, tmp_path):
     )
     overlap = make_task("overlap", writer)
     producer = make_producer(
-        f"echo early > out/x; ln -s $HANDOFF_PUT_DIRECTORY/work/out/x {tmp_path}/link; "
-        f"{make_wait_command(tmp_path / 'opened')}"
+        f"echo early > out/x; ln -s $PWD/out/x {tmp_path}/link; {make_wait_command(tmp_path / 'opened')}"
     )
     consume = f"touch {tmp_path}/consuming; {make_wait_command(tmp_path / 'written')}; cat in/p/x > out/x"
     assert run_job(overlap, producer, make_task("c", consume, inputs=["p/x"]))["c"] == "early\n"

@@ -58,6 +58,11 @@ def _parse_arguments() -> argparse.Namespace:
     submit.add_argument("--results", metavar="URL", required=True, help="the s3:// or file:// URL for the outputs")
     for command in (run, submit):
         command.add_argument("--resume", action="store_true", help="run only what missing or outdated results need")
+        command.add_argument(
+            "--constant-directory",
+            action="store_true",
+            help="set constant_directory=true for the calls without an image",
+        )
         for name in ("--ignore-env", "--rerun-env"):
             command.add_argument(name, metavar="NAMES", action="append", default=[], help="as for handoff run --resume")
     submit.set_defaults(local=None)
@@ -116,7 +121,13 @@ def _run_plan(plan: Plan, directory: Path, arguments: argparse.Namespace) -> int
         _check_local_gpu(plan)
     has_url = is_url(arguments.results)
     location = arguments.results.rstrip("/") if has_url else str(Path(arguments.results).absolute())
-    job = build_job(plan, directory, results_url=location if has_url else None, resolves_images=True)
+    job = build_job(
+        plan,
+        directory,
+        results_url=location if has_url else None,
+        resolves_images=True,
+        constant_directory=arguments.constant_directory,
+    )
     # Without the lock, a command that stalls could remove or replace the outputs.json of a later run.
     with contextlib.nullcontext() if has_url else lock_directory_outputs(location):
         return _run_job(plan, job, location, directory, arguments)

@@ -114,9 +114,9 @@ class _TaskTemplate(NamedTuple):
 class _JobBuilder:
     """Which files a task stores depends on its readers. So all dependencies are found before any task is added."""
 
-    def __init__(self, plan: Plan, directory: Path, resolves_images: bool) -> None:
+    def __init__(self, plan: Plan, directory: Path, resolves_images: bool, constant_directory: bool) -> None:
         # WDL declares what a task reads through its File inputs, so handoff need not search the commands for paths.
-        self.job = Job(plan.name, external={})
+        self.job = Job(plan.name, external={}, constant_directory=constant_directory)
         self._plan, self._directory, self._resolves_images = plan, directory, resolves_images
         self._delivered = find_output_dependencies(plan)
         self._read_outputs: set[str] = set()
@@ -322,12 +322,14 @@ class _JobBuilder:
         return self._source_inputs[path]
 
 
-def build_job(plan: Plan, directory: Path, *, results_url: str | None, resolves_images: bool) -> Job:
+def build_job(
+    plan: Plan, directory: Path, *, results_url: str | None, resolves_images: bool, constant_directory: bool = False
+) -> Job:
     """Writes files that the job uploads to `directory`, which must exist until the upload has ended.
 
     Without `resolves_images`, the job names no image, so that its validation contacts no registry.
     """
-    builder = _JobBuilder(plan, directory, resolves_images)
+    builder = _JobBuilder(plan, directory, resolves_images, constant_directory)
     call_dependencies = [builder.find_call_dependencies(call) for call in plan.calls]
     split_dependencies = [builder.find_split_dependencies(split) for split in reversed(plan.splits)]
     for call, dependencies in zip(plan.calls, call_dependencies, strict=True):

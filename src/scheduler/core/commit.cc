@@ -197,15 +197,17 @@ void commit_outputs(State& state, Job& job, TaskIndex task, TaskRow row, WorkerE
   if (!changed_outputs.empty()) {
     uint8_t& rollback_count = job.tasks[task].rollback_count;
     if ((!keeps_consumers || rolls_back_log_readers) && !row.is_stale && rollback_count < UINT8_MAX) ++rollback_count;
+    const bool is_unreproduced = !keeps_consumers && !row.is_stale && !changes.has_new_presence;
     invalidate_sent_digests(job, task);
     add_job_event(state, job, "output_changed", task,
-                  fmt::format("{} changed {}{} outputs, such as {}; committed consumers {}",
+                  fmt::format("{} changed {}{} outputs, such as {}; committed consumers {}{}",
                               worker == nullptr ? "its skip" : fmt::format("attempt {}", row.get_attempt()),
                               changes.has_new_presence ? "which outputs are present, and so " : "",
                               changed_outputs.size(), job.graph->get_object_name(changed_outputs.front()),
                               !keeps_consumers         ? "rerun"
                               : rolls_back_log_readers ? "stay (rerun=equivalent), except for the readers of a log"
-                                                       : "stay (rerun=equivalent)"));
+                                                       : "stay (rerun=equivalent)",
+                              is_unreproduced ? format_directory_hint(*job.graph, task) : ""));
   }
 
   row.state =

@@ -173,6 +173,14 @@ void record_environment(State& state, Job& job, const WorkerEntry& worker) {
   });
 }
 
+std::string format_directory_hint(const JobGraph& graph, TaskIndex task) {
+  const TaskTemplate& step = graph.get_data().get_template(task);
+  if (step.kind != TemplateKind::kCommand || step.constant_directory != 0 || step.container != 0 ||
+      step.has_wrapper != 0)
+    return "";
+  return ". If a tool records its working directory, as samtools does in a CRAM file, set constant_directory=true";
+}
+
 void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optional<TaskIndex> never_descendant) {
   const uint64_t fingerprint = job.graph->get_fingerprint(task);
   state.change_totals(job).add_unreproduced_fingerprints(find_digest_key(*job.graph, task).value_or(fingerprint));
@@ -186,7 +194,8 @@ void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optiona
   fail_task(state, job, task, job.journaled.tasks[task],
             difference + (must_reproduce_only_presence(*job.graph, task)
                               ? ". Even with rerun=equivalent, a rerun must write the same optional outputs"
-                              : ", or set rerun=equivalent if the difference does not matter"));
+                              : ", or set rerun=equivalent if the difference does not matter" +
+                                    format_directory_hint(*job.graph, task)));
   // The command has succeeded, so a result without these outputs would lack data that the next resume provides.
   fail_pending_descendants(state, job, task);
 }

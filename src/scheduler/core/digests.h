@@ -12,6 +12,10 @@ bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFi
 // Adds the environment of `worker` to that of the job, which the collector records with its results.
 void record_environment(State& state, Job& job, const WorkerEntry& worker);
 
+// Returns the sentence that ends a message about a rerun with other bytes. It is empty unless setting
+// `constant_directory` would change the task's working directory.
+std::string format_directory_hint(const JobGraph& graph, TaskIndex task);
+
 // Fails `task` without a retry, and lists its fingerprint in the job's status for the collector.
 // With a `never_descendant`, the cause is that of find_contradicted_task instead.
 void fail_unreproduced_task(State& state, Job& job, TaskIndex task, std::optional<TaskIndex> never_descendant);

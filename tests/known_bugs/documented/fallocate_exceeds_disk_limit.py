@@ -12,7 +12,7 @@ def show_bug(cluster):
     cluster.start_scheduler()
     cluster.start_worker("--disk-limit", 20 * MEGABYTE)
     location, gate = cluster.directory / "location", cluster.directory / "gate"
-    command = f"touch out/x; ln -s $HANDOFF_PUT_DIRECTORY/work/out/x {location}; {make_wait_command(gate)}; "
+    command = f"touch out/x; ln -s $PWD/out/x {location}; {make_wait_command(gate)}; "
     command += f"fallocate --length {MEGABYTE if IS_CONTROL else 200 * MEGABYTE} out/x"
     job_id = cluster.submit([make_task("allocate", command, results=[])])
     wait_until(location.exists)

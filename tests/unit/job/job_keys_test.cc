@@ -205,6 +205,30 @@ tasks.plain = {for = "sample", inputs = "files/data", command = "x"})";
   }
 }
 
+TEST_F(JobKeysTest, ConstantDirectoryOfJobIsDefaultAndKeepsFingerprints) {
+  const std::string steps = R"(tasks.plain = {command = "x"}
+tasks.off = {command = "x", constant_directory = false}
+tasks.on = {command = "x", constant_directory = true}
+tasks.wrapped = {command = "x", wrapper = "env"})";
+  const auto list_constant_tasks = [&] {
+    Strings names = get_task_names();
+    std::erase_if(names, [&](const std::string& name) {
+      return graph_->get_data().get_template(get_task(name)).constant_directory == 0;
+    });
+    return names;
+  };
+  load_job("job.toml", steps);
+  EXPECT_THAT(list_constant_tasks(), ElementsAre("on"));
+  const uint64_t fingerprint = graph_->get_fingerprint(get_task("plain"));
+  load_job("job.toml", "constant_directory = true\n" + steps);
+  EXPECT_THAT(list_constant_tasks(), UnorderedElementsAre("plain", "on"));
+  EXPECT_EQ(graph_->get_fingerprint(get_task("plain")), fingerprint);
+  load_job("job.jsonl", "{\"name\":\"t\",\"command\":\"x\"}\n{\"constant_directory\":true}");
+  EXPECT_THAT(list_constant_tasks(), ElementsAre("t"));
+  expect_errors("job.toml",
+                {{make_job("constant_directory = true\nwrapper = 'env'"), "job.toml:3", "excludes \"wrapper\""}});
+}
+
 TEST_F(JobKeysTest, SpeculateOfJobIsDefaultAndKeepsFingerprints) {
   const std::string steps = R"(tasks.plain = {command = "x"}
 tasks.off = {command = "x", speculate = false}
