@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 
+import pytest
 from example_runner import copy_example
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, read_tree, reserve_port, run_handoff
 
@@ -40,6 +41,23 @@ def test_quick_start(tmp_path):
     assert "2 tasks are kept and 3 remain" in output
     assert re.findall(r"^\d+$", output, re.MULTILINE) == ["3", "4", "5"]
     assert re.search(r"task split/S4 failed: attempt 3 .*chr2\.tsv", output)
+
+
+@pytest.mark.parametrize(
+    ("page", "expected_pattern"),
+    [
+        ("commands", r"job 1 finished .*: 4/4 tasks"),
+        ("debugging", r"(?s)call/0 +failed.*division by 0.*division by 0.*it fails here too"),
+        ("resume", r"align/S3: result align/S3/bam is missing"),
+        ("workers", r"compute7 +drained"),
+    ],
+)
+def test_opening_example(tmp_path, page, expected_pattern):
+    try:
+        output = run_script(read_code_blocks(f"docs/{page}.md", "sh")[0], tmp_path)
+    finally:
+        run_handoff("cluster", "stop", "--directory", tmp_path / "cluster", exit_code=None)
+    assert re.search(expected_pattern, output), output
 
 
 def test_storage_page(tmp_path):
