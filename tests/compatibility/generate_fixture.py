@@ -4,8 +4,8 @@
 The archive holds a cluster whose processes were killed: the access file, the state directory, the worker directories,
 the job files and the results directories. Its expected.json describes each job for test_stored_formats.py. group/ has
 the access file and the state directories of a separate group of schedulers, resources/ a cluster whose workers have
-counted resources and cache copies, holds/ one with a held job and a takeover, and stops/ one with a check, a stopped
-submit and a drain.
+counted resources and cache copies, holds/ one with a held job and a takeover, stops/ one with a check, a stopped
+submit and a drain, and storage/ one with imports, stored copies, results at URLs, skipped tasks and a backup attempt.
 """
 
 import io
@@ -17,7 +17,7 @@ import signal
 import sys
 import tarfile
 import tempfile
-from contextlib import closing
+from contextlib import chdir, closing
 from pathlib import Path
 from typing import Any
 
@@ -107,13 +107,14 @@ RESOURCES_JOB = [
     ),
 ]
 
-# The sheet names a file by an absolute path that is the same on every machine: one in the client's directory.
+# The sheet names a file by an absolute path that is the same on every machine: one in the working directory.
 HOLD_FILES = {"external.csv": "sample,reads\nS1,/proc/self/cwd/reads.fq\n", "reads.fq": "AC\n"}
 HOLD_JOB = f"""
 hold_on_failure = "365d"
 tables = ["external.csv"]
 env.MODE = "first"
-tasks.align = {{ for = "sample", outputs = "x", command = '{LOG}; echo aligned > out/x' }}
+external.reads = "{{reads}}"
+tasks.align = {{ for = "sample", inputs = "external/reads", outputs = "x", command = '{LOG}; echo aligned > out/x' }}
 tasks.merge = {{ inputs = "align/x", outputs = "x", results = "x", retries = 0, command = '{LOG}; MERGE' }}
 """
 BACKGROUND_JOB = f"""
@@ -131,6 +132,53 @@ tasks.check = {{ inputs = "align/x", command = '{LOG}; test -s in/align/x' }}
 tasks.report = {{ wrapper = ["env", "A=wrapped"], outputs = "x", results = "x", command = '{LOG}; echo $A > out/x' }}
 """
 DRAIN_JOB = [make_task("blocked", f"echo started; {WAIT}; echo moved > out/x", [], results=["x"])]
+
+# The cluster's directory on any machine, for a process that has it as its working directory.
+STORAGE_URL = "file:///proc/self/cwd"
+# Only sample 007 passes the gate. No sample is contaminated, so no worker needs Apptainer.
+STORAGE_JOB = f"""
+store = "{STORAGE_URL}/store"
+axes.sample = ["007", "S2"]
+files.reads = "{STORAGE_URL}/{{sample}}.txt"
+
+[tasks.gate]
+for = "sample"
+inputs = "files/reads"
+optional_outputs = ["pass", "contaminated"]
+results = "pass"
+command = '{LOG}; if grep -q AC in/files/reads; then cp in/files/reads out/pass; fi'
+
+[tasks.clean]
+for = "sample"
+inputs = "gate/contaminated"
+container = "image"
+command = "false"
+
+[tasks.sequence]
+for = "sample"
+inputs = "gate/pass"
+outputs = "x"
+rerun = "never"
+command = '{LOG}; rev in/gate/pass > out/x'
+
+[tasks.merge]
+inputs = ["sequence/x", "gate/pass", "files/reads"]
+outputs = "x"
+results = "x"
+constant_directory = true
+command = '{LOG}; echo started; BARRIER cat in/sequence/*/x in/gate/*/pass in/files/*/reads > out/x'
+"""
+BACKUP_JOB = f"""
+store = false
+axes.part = 4
+
+[tasks.work]
+for = "part"
+outputs = "x"
+results = "x"
+speculate = true
+command = '{LOG}; if [ $part = 3 ]; then {WAIT}; fi; echo $part > out/x'
+"""
 
 
 class FixtureCluster(Cluster):
@@ -157,10 +205,18 @@ class FixtureCluster(Cluster):
     def wait_for_start(self, job_id: int, task: str) -> None:
         wait_until(lambda: "started\n" in self.run("logs", job_id, task, "--no-follow", exit_code=None).stdout)
 
-    def restart_scheduler(self, snapshot_interval: str) -> None:
+    def restart_scheduler(self, snapshot_interval: str, protection: str = "worker") -> None:
         if self.scheduler is not None:
             self.kill_scheduler()
-        self.start_scheduler("--missing-input-timeout=1h", f"--snapshot-interval={snapshot_interval}")
+        self.start_scheduler(
+            "--missing-input-timeout=1h", f"--snapshot-interval={snapshot_interval}", f"--protect={protection}"
+        )
+
+    def write_snapshot(self, protection: str = "worker") -> None:
+        """Later records go to the segment after the snapshot."""
+        self.restart_scheduler("1", protection)
+        wait_until(lambda: list(self.state_directory.glob("journal/snapshot-*[0-9]")), "a snapshot is stored")
+        self.restart_scheduler("1GiB", protection)
 
 
 def add_missing_input_job(cluster: FixtureCluster) -> None:
@@ -194,15 +250,14 @@ def add_running_jobs(cluster: FixtureCluster) -> None:
 
 def populate_cluster(cluster: FixtureCluster) -> None:
     """Adds each ended and running job twice: once before the snapshot, and once in the segment after it."""
-    cluster.restart_scheduler("1GiB")
+    cluster.restart_scheduler("1GiB", protection="none")
     add_missing_input_job(cluster)
-    worker_names = [cluster.start_worker(cpus=WORKER_CPUS).name for _ in range(2)]
     cluster.wait_for_workers(["holder"], "lost")
+    cluster.restart_scheduler("1GiB")
+    worker_names = [cluster.start_worker(cpus=WORKER_CPUS).name for _ in range(2)]
     add_ended_jobs(cluster)
     add_running_jobs(cluster)
-    cluster.restart_scheduler("1")
-    wait_until(lambda: list(cluster.state_directory.glob("journal/snapshot-*[0-9]")), "a snapshot is stored")
-    cluster.restart_scheduler("1GiB")
+    cluster.write_snapshot()
     cluster.wait_for_workers(worker_names)
     add_ended_jobs(cluster)
     add_running_jobs(cluster)
@@ -260,7 +315,7 @@ def populate_holds_cluster(cluster: FixtureCluster) -> None:
         (cluster.directory / f"{name}.toml").write_text(HOLD_JOB.replace("MERGE", command))
 
     def run_job(job_file: str, results: str, *options: str, exit_code: int = 0) -> None:
-        cluster.run("run", job_file, "--results", results, *options, exit_code=exit_code, cwd=cluster.directory)
+        cluster.run("run", job_file, "--results", results, *options, exit_code=exit_code)
 
     cluster.start_scheduler()
     worker = cluster.start_worker(name="holder")
@@ -269,7 +324,6 @@ def populate_holds_cluster(cluster: FixtureCluster) -> None:
     run_job("broken.toml", "results-takeover", exit_code=1)
     cluster.submit(BACKGROUND_JOB)
     worker.process.send_signal(signal.SIGSTOP)
-    cluster.launchers["client"] = ["env", "--chdir", cluster.directory]
     cluster.spawn("client", "run", "corrected.toml", "--results", "results-takeover", "--resume")
     wait_until(lambda: "took over 1 " in cluster.read_log("client"), "job 5 has taken over job 3")
     wait_until(lambda: bool(cluster.get_status(5)["results_directory"]["path"]), "job 5 has its results directory")
@@ -280,7 +334,6 @@ def populate_stops_cluster(cluster: FixtureCluster) -> None:
     """Job 1 was interrupted in its upload, job 2 is CHECK_JOB, and job 3 runs on a worker that drains."""
     (cluster.directory / "check.toml").write_text(CHECK_JOB)
     cluster.start_scheduler()
-    cluster.launchers["client"] = ["env", "--chdir", cluster.directory]
     client = cluster.spawn("client", "submit", "check.toml", "--set", 'hold_on_failure="365d"')
     wait_until(lambda: bool(cluster.get_json("jobs")), "job 1 waits for a worker")
     client.send_signal(signal.SIGINT)
@@ -288,9 +341,50 @@ def populate_stops_cluster(cluster: FixtureCluster) -> None:
     assert cluster.get_status(1)["state"] != "running"
 
     cluster.start_worker(name="draining")
-    cluster.run("run", "check.toml", "--results", "results-check", cwd=cluster.directory)
+    cluster.run("run", "check.toml", "--results", "results-check")
     cluster.wait_for_start(cluster.submit(DRAIN_JOB), "blocked")
     cluster.run("worker", "drain", "draining", "--kill-after", "365d")
+
+
+def populate_storage_cluster(cluster: FixtureCluster) -> None:
+    """Jobs 1 and 2 have finished, at a URL and in a directory. Jobs 3 and 4 run, one on each side of the snapshot.
+
+    Job 5 has a backup attempt. Job 6 was cancelled while the workers were stopped, so its stored copy remains.
+    """
+    Path("image/bin").mkdir(parents=True)
+    Path("image/bin/sh").touch(0o755)
+    for path in ("007.txt", "S2.txt", "image/bin/sh", "image/bin", "image"):
+        os.utime(path, (0, 0))  # As in the archive.
+    Path("finished.toml").write_text(STORAGE_JOB.replace("BARRIER", ""))
+    Path("running.toml").write_text(STORAGE_JOB.replace("BARRIER", f"{WAIT};"))
+
+    def add_running_job(results_name: str) -> int:
+        job_id = int(cluster.run("submit", "running.toml", "--results", f"{STORAGE_URL}/{results_name}").stdout)
+        cluster.wait_for_start(job_id, "merge")
+        wait_until(lambda: bool(cluster.get_status(job_id)["delivered_result_count"] == 2), "both gates are exported")
+        assert cluster.get_status(job_id)["bytes_in_store"] > 0
+        return job_id
+
+    # The workers share a machine, so only the store can protect an output.
+    cluster.restart_scheduler("1GiB", protection="machine")
+    cluster.start_worker(name="persistent", cpus=WORKER_CPUS)
+    cluster.start_worker("--ephemeral", name="ephemeral", cpus=WORKER_CPUS)
+    cluster.run("run", "finished.toml", "--results", f"{STORAGE_URL}/results-url")
+    cluster.run("run", "finished.toml", "--results", "results-directory")
+    add_running_job("results-3")
+    cluster.write_snapshot(protection="machine")
+    cluster.wait_for_workers(cluster.workers)
+    add_running_job("results-4")
+    backup_job_id = cluster.submit(BACKUP_JOB, "--results", f"{STORAGE_URL}/results-5")
+    wait_until(lambda: bool(cluster.get_status(backup_job_id)["delivered_result_count"] == 3), "3 parts are exported")
+    wait_until(lambda: any(row.get("backup_worker") for row in cluster.get_status(backup_job_id)["stragglers"]))
+    job_id = add_running_job("results-6")
+    for worker in cluster.workers.values():
+        worker.process.send_signal(signal.SIGSTOP)
+    cluster.run("cancel", job_id)
+    assert any(row.get("backup_worker") for row in cluster.get_status(backup_job_id)["stragglers"])
+    cluster.kill_scheduler()
+    assert len(list(Path("store").glob("*/*"))) == 3
 
 
 def write_archive(directory: Path, archive_path: Path) -> None:
@@ -302,7 +396,7 @@ def write_archive(directory: Path, archive_path: Path) -> None:
                 continue
             content = path.read_bytes() if path.is_file() else b""
             # A job stores the path of its results directory, only for messages.
-            checked_content = re.sub(re.escape(bytes(directory)) + rb"(/holds|/stops)?/results-", b"", content)
+            checked_content = re.sub(re.escape(bytes(directory)) + rb"(/holds|/stops|/storage)?/results-", b"", content)
             # A graph has the paths of its source files, only so that no result replaces them.
             for local_path in [BINARY.parent] if path.parent.name == "graphs" else [directory, BINARY.parent]:
                 assert bytes(local_path) not in checked_content, f"{path} contains the local path {local_path}"
@@ -313,17 +407,20 @@ def write_archive(directory: Path, archive_path: Path) -> None:
 
 def main() -> None:
     version = run_handoff("--version").stdout.split()[-1]
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(prefix="handoff-fixture-") as directory:
         with closing(FixtureCluster(Path(directory))) as cluster:
             populate_cluster(cluster)
         with closing(Cluster(cluster.directory / "group")) as group_cluster:
             populate_group(group_cluster)
-        with closing(FixtureCluster(cluster.directory / "resources")) as resources_cluster:
-            populate_resources_cluster(resources_cluster)
-        with closing(FixtureCluster(cluster.directory / "holds")) as holds_cluster:
-            populate_holds_cluster(holds_cluster)
-        with closing(FixtureCluster(cluster.directory / "stops")) as stops_cluster:
-            populate_stops_cluster(stops_cluster)
+        for name, populate in {
+            "resources": populate_resources_cluster,
+            "holds": populate_holds_cluster,
+            "stops": populate_stops_cluster,
+            "storage": populate_storage_cluster,
+        }.items():
+            # The working directory is the target of the paths in /proc/self/cwd.
+            with closing(FixtureCluster(cluster.directory / name)) as nested_cluster, chdir(nested_cluster.directory):
+                populate(nested_cluster)
         write_archive(cluster.directory, Path(__file__).parent / "releases" / f"{version}.tar.gz")
 
 

@@ -232,7 +232,7 @@ def holds_cluster(request, tmp_path, monkeypatch):
 
 def resume_corrected_job(cluster, results_name, *options):
     arguments = ["corrected.toml", "--results", results_name, "--resume", "--ignore-env=*SAN_OPTIONS", *options]
-    # Those releases found the path in the sheet by themselves.
+    # Releases up to 0.5.0 found the path in the sheet by themselves.
     declaration = ['--set=external={reads="{reads}"}', '--set=tasks.align.inputs="external/reads"']
     return cluster.run("run", *arguments, *declaration, cwd=cluster.directory)
 
@@ -269,13 +269,15 @@ def test_stored_result_that_its_edited_step_names_is_replaced_and_kept(holds_clu
 
 
 def test_stored_results_keep_choices_definitions_and_external_files(holds_cluster):
+    was_declared = "external.reads" in (holds_cluster.directory / "corrected.toml").read_text()
+
     def plan_resume(*options):
         return resume_corrected_job(holds_cluster, "results-finished", "--dry-run", *options).stdout
 
     assert plan_resume() == ""  # The worker has other values of the two variables that the manifest ignores.
     assert "env.MODE has changed" in plan_resume("--set", 'env.MODE="second"')
     (holds_cluster.directory / "reads.fq").write_text("GT\n")
-    assert plan_resume().startswith("align/S1: input external/reads is new")
+    assert plan_resume().startswith(f"align/S1: input external/reads {'has changed' if was_declared else 'is new'}")
 
 
 @pytest.mark.parametrize("archive_path", ARCHIVES[4:], ids=lambda path: path.name)
@@ -299,3 +301,68 @@ def test_stored_submit_error_check_and_drain(archive_path, tmp_path):
         (cluster.directory / "007.txt").write_text("GT\n")
         assert resume_check_job() == ["blocked", "align", "check"]
         assert read_tree(cluster.directory / "results-check") == {"report/x": "wrapped\n"}
+
+
+STORAGE_URL = "file:///proc/self/cwd"
+STORAGE_RESULTS = {"gate/007/pass": "AC\n", "merge/x": "CA\nAC\nAC\nGT\n"}
+
+
+@pytest.fixture(params=ARCHIVES[5:], ids=lambda path: path.name)  # Storage exists since 0.6.0.
+def storage_cluster(request, tmp_path, monkeypatch):
+    with closing(Cluster(tmp_path / "storage")) as cluster, tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path)
+        replace_addresses(cluster.access_file, [cluster.address])
+        cluster.environment = make_environment(cluster)
+        monkeypatch.chdir(cluster.directory)  # The stored URLs are in /proc/self/cwd.
+        cluster.start_scheduler("--protect=machine")
+        yield cluster
+        cluster.check_cleanup()
+
+
+def start_storage_workers(cluster):
+    cluster.start_worker(name="persistent", wait=False)
+    cluster.start_worker("--ephemeral", name="ephemeral", wait=False)
+    cluster.wait_for_workers(cluster.workers)
+
+
+def list_executions(cluster, *job_ids):
+    executions = (cluster.directory / "executions").read_text().split()
+    return sorted(execution for execution in executions if int(execution.partition(":")[0]) in job_ids)
+
+
+@pytest.mark.parametrize("has_replicas", [True, False])
+def test_stored_copies_exports_and_backup_attempt_continue(storage_cluster, has_replicas):
+    cluster = storage_cluster
+    assert len(list(Path("store").glob("*/*"))) == 3
+    if not has_replicas:
+        for path in Path().glob("*/jobs/[34]"):
+            shutil.rmtree(path)
+    start_storage_workers(cluster)
+    for job_id in (3, 4):
+        cluster.run("wait", job_id)
+        assert read_tree(Path(f"results-{job_id}")) == STORAGE_RESULTS
+        assert cluster.get_status(job_id)["task_counts"]["skipped"] == 3
+    cluster.run("wait", 5)
+    assert read_tree(Path("results-5")) == {f"work/{part}/x": f"{part}\n" for part in range(4)}
+    assert list_executions(cluster, 3, 4) == ["3:merge", "4:merge"]
+    assert set(list_executions(cluster, 5)) == {"5:work/3"}  # On a busy machine, it gets a backup attempt again.
+    # That includes the prefix of job 6, which no worker had deleted.
+    wait_until(lambda: list(Path("store").iterdir()) == [Path("store/.handoff-store")], "the store has only its marker")
+
+
+@pytest.mark.parametrize("name", ["results-url", "results-directory"])
+def test_stored_results_keep_receipts_absences_and_versions(storage_cluster, name):
+    cluster = storage_cluster
+    start_storage_workers(cluster)
+    location = f"{STORAGE_URL}/{name}" if name == "results-url" else name
+    arguments = ["run", "finished.toml", "--results", location, "--resume"]
+    arguments.append("--ignore-env=EXECUTION_LOG,GATE_PATH,*SAN_OPTIONS")
+    assert cluster.run(*arguments, "--dry-run").stdout == ""
+    Path("S2.txt").write_text("ACGT\n")
+    cluster.run(*arguments)
+    assert read_tree(Path(name)) == {
+        "gate/007/pass": "AC\n",
+        "gate/S2/pass": "ACGT\n",
+        "merge/x": "CA\nTGCA\nAC\nACGT\nAC\nACGT\n",
+    }
+    assert list_executions(cluster, 7) == ["7:gate/S2", "7:merge", "7:sequence/007", "7:sequence/S2"]
