@@ -4,7 +4,32 @@
   bench/run_simulations.py --quick
   bench/run_simulations.py random traces --traces DIRECTORY --compare "greedy=--policy greedy" --compare old=PROGRAM
 
-Exits with 1 if a run of --simulator fails. docs/simulator.md defines the suites and the ratios.
+Exits with 1 if a run of --simulator fails. docs/simulator.md defines the figures of one run.
+
+Suites:
+  random        Pipelines of generate_pipeline.py, each on its own cluster of 4 to 400 workers with 1 to 32 CPUs.
+  traces        Each WfFormat file in --traces, such as those of github.com/wfcommons/WfInstances, on three
+                clusters.
+  references    generate_two_references.py, with and without its flag, at 40 and 100 MB/s.
+  standard      joint, compute, independent, shuffle, control and fleet, with and without machine costs.
+  zones         The same without control, on the presets with zones, and fleet on two sites with 1 Gbit/s between
+                them.
+  shapes        The other workloads of generate_workload.py.
+  losses        joint with 2 of 16 workers killed or silent, at four times.
+  slow          Three campaigns with one slow worker or link, from the start or the middle.
+  disks         Several jobs, or one job with losses, on disks that it nearly fills.
+  admission     Random pipelines on the smallest disks with which they must not fail.
+  full          The full campaign, also with 16% of the workers and the scheduler lost.
+  fleet         Eight hours with real object sizes, with 2% of the workers lost per hour or a tenth at once.
+
+Each ratio is the makespan over:
+  bound         (work_bound_s + critical_path_s) * mean_slowdown, where compute is the limit: remote_link_s is at
+                most that bound, and transfers lengthen the critical path by at most a quarter of it.
+  remote-bound  In the other cases, that bound plus those two times. A policy that ignores locality gets about 1.
+  work          work_bound_s.
+  no-faults     The run without faults: in losses and slow without the affected workers, and in fleet on the
+                remaining capacity. The worst seed counts.
+  NAME          That of the simulator with this name in --compare, as means over the seeds.
 """
 
 from __future__ import annotations

@@ -1,3 +1,47 @@
+// docs/formats.md lists the fields of each kind of line. They mean:
+//
+// - `file`, `directory`, `absent`: A result, of which the last kind has size and checksum 0; the last line for a path
+//   counts, unless a later one lies in that path. It is outdated if the digest of an ancestor has a higher REVISION.
+// - `versions`, `refuted`: Each HASH combines the version of a result with the size and checksum that it had then. A
+//   version covers the inode, size, modification time and change time of each entry. `refuted` revokes a hash.
+// - `digest`: Covers the declared outputs of a task that a result descends from, and precedes that result. REVISION
+//   exceeds every earlier one, unless the line only repeats a `checked_digest` or records a rejected rerun with DIGEST
+//   0. A DIGEST of 0 is unknown. A task's logs have a line of their own, under a hash of its FINGERPRINT.
+// - `digest`, under a second fingerprint: For a task with optional outputs, covers only which outputs are present. It
+//   is the one that counts with `rerun = "equivalent"`.
+// - `checked_digest`: Like `digest`, for outputs that only a check descends from. A rerun need not reproduce them.
+// - `checked`: A task that leads to no result has succeeded in the job with TOKEN. REVISION is as for a result, and `-`
+//   revokes an earlier line.
+// - `environment`: The variables of the workers that ran a job's tasks, as `NAME=DIGEST,DIGEST` separated by spaces,
+//   after the word `+`. A digest is the low 32 bits of the XXH3-128 of `NAME=VALUE`, and 0 means unset. PATH and
+//   LD_LIBRARY_PATH have the real paths of their existing directories as VALUE, and are compared only if every worker
+//   has PATH. The lines of one job add up. A job without one matches any environment.
+// - `assumed`: A resume found no worker, and assumed the environment of the job with EARLIER_TOKEN, except for the
+//   ignored variables.
+// - `choice`: A name of --ignore-env, or after `=` one of --rerun-env; the last for a name counts. In an `assumed`
+//   line, several names and patterns are separated by commas.
+// - `external`: The letter case of a column, with the path `STEP$COLUMN` and a digest as the time. A line is a change
+//   if its size differs from the path's previous line, or the digest, or without two digests the time.
+// - `indexes`: The HANDOFF_TASK_INDEX of each task that is new or has moved, in hexadecimal.
+// - `sources`: The version of each external input that is new or has changed. A required one that is gone keeps its
+//   last.
+// - `listings`: Which step of a TOML job has listed which entry of `[external]`.
+// - `declared`: The external inputs that FINGERPRINT stands for, each a hash of its name, path and version; the last
+//   line counts. Without them, the task has BASE_FINGERPRINT. A task keeps an earlier fingerprint if it declares an
+//   unchanged input later.
+// - `submitted`: The job with TOKEN has the `external` and `indexes` lines before this one. TIME_NS, since 1970, is
+//   that of its submit or of the first job that it took over.
+// - `supplied`: The job with TOKEN has kept or may have adopted these tasks of the job with EARLIER_TOKEN, despite an
+//   ignored change. What it makes from them also has their variables.
+// - `overwrite`: A job that was given --resume or --overwrite.
+// - `job`: The random token of the job that the following lines with that CLUSTER_ID and JOB mean.
+// - `kept`: The results that --resume kept for a job, such as `0-7,9-9`, by their index among the `file`, `directory`
+//   and `absent` lines.
+// - `planned`: The highest REVISION when a resume kept results. Once another job changes a digest, the further results
+//   and checks of the job with TOKEN have REVISION 0.
+// - `ancestors`: Limits that to the digests whose fingerprints have these low 32 bits: those of the kept results'
+//   tasks, their ancestors and consumed logs.
+// - `id`: The random number by which the scheduler knows this directory.
 #include "client/manifest.h"
 
 #include <absl/strings/escaping.h>
