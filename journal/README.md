@@ -216,6 +216,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-damaged-handshake-ends-client](bug-damaged-handshake-ends-client.md) | One damaged handshake ended a collector |
 | [bug-damaged-last-record](bug-damaged-last-record.md) | Damage to the last acknowledged record was cut silently |
 | [bug-dashboard-busy-loop](bug-dashboard-busy-loop.md) | One request without the token made the dashboard spin and leak a descriptor |
+| [bug-relay-reads-dashboard-token](bug-relay-reads-dashboard-token.md) | A relay passed the dashboard's challenge and got the token |
 | [bug-dashboard-token-to-other-ports](bug-dashboard-token-to-other-ports.md) | The dashboard's page sent its token to ports that another user may own |
 | [bug-deposed-leader-serves-old-metrics](bug-deposed-leader-serves-old-metrics.md) | A deposed leader served old state on `/metrics` |
 | [bug-detached-collector-start](bug-detached-collector-start.md) | `submit` exited with 0 although its collector had not started |

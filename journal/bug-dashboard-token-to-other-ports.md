@@ -8,5 +8,5 @@
   `crypto.subtle` came over plain HTTP from another machine, and contacts no loopback URL.
 - **Test:** `test_page_does_not_send_the_token_to_another_program` in `tests/integration/test_dashboard_security.py`.
 - **Cost:** a second request for each refresh.
-- **Limit:** a user who takes the port and also reaches the right member can relay the challenge. Only TLS prevents that.
-  `relay_reads_dashboard_token` in `tests/known_bugs` shows it with a browser.
+- **Limit:** a user who took the port and also reached the right member could relay the challenge. We assumed that only TLS prevents that.
+  [The page now never sends the token](bug-relay-reads-dashboard-token.md).

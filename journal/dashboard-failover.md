@@ -29,7 +29,7 @@ it for a worker's data port.
 
 The search sends the token to loopback ports that may have no tunnel. Another user of the browser's machine could listen
 there. A challenge before the token needs `crypto.subtle`, which browsers withhold from plain HTTP outside loopback. The manual
-states the risk.
+states the risk. Since 0.6.0, the page [neither sends the token nor moves](bug-relay-reads-dashboard-token.md).
 
 ## The log
 

@@ -47,26 +47,25 @@ absl::StatusOr<std::string> load_or_create_token(const DashboardOptions& options
 
 // A fallback port is saved and preferred from then on, because bookmarks and tunnels keep it.
 absl::StatusOr<std::unique_ptr<HttpServer>> listen_on_loopback(const DashboardOptions& options,
-                                                               const HttpServer::Identity& identity,
+                                                               const std::string& token,
                                                                const HttpServer::Handler& handler) {
   const std::filesystem::path port_path = options.state_directory / "dashboard-port";
   uint32_t port = 0;
   if (!absl::SimpleAtoi(read_file(port_path).value_or(""), &port))
     port = kDefaultPort + kMemberPortStep * options.member_index;
-  if (auto server = HttpServer::listen({"127.0.0.1", static_cast<uint16_t>(port)}, identity, handler); server.ok())
+  if (auto server = HttpServer::listen({"127.0.0.1", static_cast<uint16_t>(port)}, token, handler); server.ok())
     return server;
-  HANDOFF_ASSIGN_OR_RETURN(auto server, HttpServer::listen({"127.0.0.1", 0}, identity, handler));
+  HANDOFF_ASSIGN_OR_RETURN(auto server, HttpServer::listen({"127.0.0.1", 0}, token, handler));
   HANDOFF_RETURN_IF_ERROR(replace_file_durably(port_path, fmt::format("{}\n", server->get_address().port)));
   return server;
 }
 
-absl::StatusOr<std::unique_ptr<HttpServer>> start_http_server(const DashboardOptions& options,
-                                                              const HttpServer::Identity& identity,
+absl::StatusOr<std::unique_ptr<HttpServer>> start_http_server(const DashboardOptions& options, const std::string& token,
                                                               const HttpServer::Handler& handler) {
   const std::string& http_address = options.http_address;
-  if (http_address.empty()) return listen_on_loopback(options, identity, handler);
+  if (http_address.empty()) return listen_on_loopback(options, token, handler);
   HANDOFF_ASSIGN_OR_RETURN(const Address address, parse_address(http_address));
-  auto server = HttpServer::listen(address, identity, handler);
+  auto server = HttpServer::listen(address, token, handler);
   HANDOFF_RETURN_IF_ERROR(add_context(server.status(), "the dashboard cannot listen on " + http_address));
   return server;
 }
@@ -101,7 +100,7 @@ absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const DashboardOptio
   HANDOFF_ASSIGN_OR_RETURN(const std::string token, load_or_create_token(options));
   std::unique_ptr<Dashboard> dashboard(new Dashboard(std::move(request_sample)));
   const auto handler = std::bind_front(&Dashboard::handle_request, dashboard.get());
-  HANDOFF_ASSIGN_OR_RETURN(dashboard->server_, start_http_server(options, {token, options.member_index}, handler));
+  HANDOFF_ASSIGN_OR_RETURN(dashboard->server_, start_http_server(options, token, handler));
 
   const std::filesystem::path url_path = options.state_directory / kUrlFileName;
   const std::string url = dashboard->get_url("localhost");

@@ -8,12 +8,14 @@
 #include <event2/keyvalq_struct.h>
 #include <event2/listener.h>
 #include <openssl/crypto.h>
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
 
 #include <array>
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "net/socket.h"
 
 namespace handoff {
@@ -52,6 +54,27 @@ void abort_if_full(evbuffer* input, const evbuffer_cb_info* /*change*/, void* co
   if (evbuffer_get_length(input) >= kMaxBufferedBytes) abort_connection(static_cast<bufferevent*>(connection));
 }
 
+// Returns a random IV, the AES-256-GCM ciphertext and its tag. `key` has 32 bytes.
+std::string encrypt_body(const std::string& key, std::string_view body) {
+  constexpr size_t kIvBytes = 12;
+  constexpr size_t kTagBytes = 16;
+  std::string result = absl::HexStringToBytes(generate_random_hex(kIvBytes));
+  result.append(body).append(kTagBytes, '\0');
+  auto* const iv = reinterpret_cast<unsigned char*>(result.data());
+  unsigned char* const text = iv + kIvBytes;
+  unsigned char* const tag = text + body.size();
+  const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  int size_bytes = 0;
+  HANDOFF_CHECK(context != nullptr &&
+                    EVP_EncryptInit_ex(context.get(), EVP_aes_256_gcm(), nullptr,
+                                       reinterpret_cast<const unsigned char*>(key.data()), iv) == 1 &&
+                    EVP_EncryptUpdate(context.get(), text, &size_bytes, text, static_cast<int>(body.size())) == 1 &&
+                    EVP_EncryptFinal_ex(context.get(), tag, &size_bytes) == 1 &&
+                    EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_GET_TAG, kTagBytes, tag) == 1,
+                "cannot encrypt a response");
+  return result;
+}
+
 }  // namespace
 
 std::string compute_hmac(std::string_view key, std::string_view text) {
@@ -63,12 +86,12 @@ std::string compute_hmac(std::string_view key, std::string_view text) {
   return absl::BytesToHexString({digest.data(), size_bytes});
 }
 
-absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::listen(const Address& address, Identity identity,
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::listen(const Address& address, std::string token,
                                                                Handler handler) {
   asio::io_context resolver_context;
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, resolve_address(resolver_context, address));
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_listening_socket(endpoints.at(0)));
-  std::unique_ptr<HttpServer> server(new HttpServer(std::move(identity), std::move(handler)));
+  std::unique_ptr<HttpServer> server(new HttpServer(std::move(token), std::move(handler)));
   server->address_ = get_socket_address(socket.get());
   evhttp_bound_socket* const bound_socket = evhttp_accept_socket_with_handle(server->http_, socket.get());
   if (bound_socket == nullptr) return make_errno_status(errno, "evhttp_accept_socket_with_handle");
@@ -80,8 +103,8 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::listen(const Address& ad
   return server;
 }
 
-HttpServer::HttpServer(Identity identity, Handler handler)
-    : identity_(std::move(identity)), handler_(std::move(handler)), base_(event_base_new()), http_(evhttp_new(base_)) {
+HttpServer::HttpServer(std::string token, Handler handler)
+    : token_(std::move(token)), handler_(std::move(handler)), base_(event_base_new()), http_(evhttp_new(base_)) {
   HANDOFF_CHECK(base_ != nullptr && http_ != nullptr, "cannot initialize libevent");
   // By default, libevent writes to stderr, which may block.
   event_set_log_callback([](int, const char* message) { log_warning("libevent: {}", message); });
@@ -129,16 +152,14 @@ void HttpServer::close_oldest_connection() {
 
 bool HttpServer::is_authorized(evhttp_request* request) const {
   const char* header = evhttp_find_header(evhttp_request_get_input_headers(request), "Authorization");
-  return matches_secret(header, "Bearer " + identity_.token) ||
-         matches_secret(find_parameter(request, "token").c_str(), identity_.token);
+  return matches_secret(header, "Bearer " + token_) || matches_secret(find_parameter(request, "token").c_str(), token_);
 }
 
-std::optional<std::string> HttpServer::answer_challenge(evhttp_request* request) const {
-  const std::string subject = fmt::format("{}/{}", identity_.member_index, find_parameter(request, "challenge"));
-  if (!matches_secret(find_parameter(request, "signature").c_str(),
-                      compute_hmac(identity_.token, "request/" + subject)))
+std::optional<std::string> HttpServer::derive_response_key(evhttp_request* request, std::string_view path) const {
+  const std::string subject = find_parameter(request, "nonce").append(path);
+  if (!matches_secret(find_parameter(request, "signature").c_str(), compute_hmac(token_, "request/" + subject)))
     return std::nullopt;
-  return compute_hmac(identity_.token, "response/" + subject);
+  return absl::HexStringToBytes(compute_hmac(token_, "response/" + subject));
 }
 
 void HttpServer::answer_request(evhttp_request* request) const {
@@ -147,10 +168,13 @@ void HttpServer::answer_request(evhttp_request* request) const {
                         .body =
                             "Missing or wrong token. The URL is in the file dashboard-url in the scheduler's state "
                             "directory.\n"};
-  const std::optional<std::string> proof = answer_challenge(request);
-  if (proof || is_authorized(request)) {
-    const char* path = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
-    response = proof ? HttpResponse{.body = *proof} : handler_(path == nullptr ? "" : path);
+  const char* const uri_path = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
+  const std::string_view path = uri_path == nullptr ? "" : uri_path;
+  const std::optional<std::string> key = derive_response_key(request, path);
+  if (key || is_authorized(request)) {
+    response = handler_(path);
+    if (key && response.status_code == HTTP_OK)
+      response = {.content_type = "application/octet-stream", .body = encrypt_body(*key, response.body)};
     // The page of one member reads the views of the others. It is the token that grants access, and no cookie.
     evhttp_add_header(headers, "Access-Control-Allow-Origin", "*");
   } else {

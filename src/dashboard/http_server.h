@@ -31,20 +31,17 @@ struct HttpResponse {
 std::string compute_hmac(std::string_view key, std::string_view text);
 
 // Answers GET and HEAD requests that carry the token as `Authorization: Bearer TOKEN` or as `?token=TOKEN`, one per
-// connection. Before a client sends the token, it can verify the server with `?challenge=TEXT&signature=HMAC`, where
-// HMAC is that of "request/MEMBER_INDEX/TEXT" under the token. The answer is that of "response/MEMBER_INDEX/TEXT". The
-// index keeps another program from relaying the challenge to another member. Not thread-safe.
+// connection. A client that cannot trust the connection sends `?nonce=TEXT&signature=HMAC` instead, where HMAC is that
+// of "request/TEXT/PATH" under the token, and PATH has no leading slash. The body of a successful response is then an
+// IV of 12 bytes, the AES-256-GCM ciphertext and its tag. The key is the HMAC of "response/TEXT/PATH". So a program
+// that relays or replays the request learns neither the token nor the body. Not thread-safe.
 class HttpServer {
  public:
-  struct Identity {
-    std::string token;
-    size_t member_index = 0;
-  };
   using Handler = std::function<HttpResponse(std::string_view path)>;
   // The oldest connection is closed beyond this count, so idle ones cannot use up the process's descriptors.
   static constexpr size_t kMaxConnectionCount = 64;
 
-  static absl::StatusOr<std::unique_ptr<HttpServer>> listen(const Address& address, Identity identity, Handler handler);
+  static absl::StatusOr<std::unique_ptr<HttpServer>> listen(const Address& address, std::string token, Handler handler);
   ~HttpServer();
 
   // The numeric bound address, with the actual port.
@@ -54,16 +51,16 @@ class HttpServer {
   void serve_requests(TimeUs duration_us);
 
  private:
-  HttpServer(Identity identity, Handler handler);
+  HttpServer(std::string token, Handler handler);
 
   bufferevent* add_connection();
   void close_oldest_connection();
   bool is_authorized(evhttp_request* request) const;
-  // Returns nothing unless the request has a challenge with the right signature.
-  std::optional<std::string> answer_challenge(evhttp_request* request) const;
+  // Returns nothing unless the request for `path` has the right signature.
+  std::optional<std::string> derive_response_key(evhttp_request* request, std::string_view path) const;
   void answer_request(evhttp_request* request) const;
 
-  const Identity identity_;
+  const std::string token_;
   const Handler handler_;
   Address address_;
   event_base* const base_;

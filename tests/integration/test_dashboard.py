@@ -203,6 +203,11 @@ def list_dashboard_urls(group: Group) -> list[str]:
     return [row["dashboard_url"] for row in group.cluster.get_json("schedulers")]
 
 
+def wait_for_shown_leader(browser: webdriver.Chrome, address: str) -> None:
+    pattern = rf"{re.escape(address)}\s+leader\s+\S+\s+this page"
+    wait_until(lambda: re.search(pattern, get_text(browser, "#schedulers")), f"the page shows the view of {address}")
+
+
 def test_members_share_a_token_and_are_listed_with_their_urls(group: Group) -> None:
     urls = list_dashboard_urls(group)
     assert urls == [(directory / "dashboard-url").read_text().strip() for directory in group.directories]
@@ -221,12 +226,13 @@ def test_page_follows_the_leader(group: Group, browser: webdriver.Chrome, signal
     group.cluster.submit([{"name": "cohort", "priority": 0}, {"name": "a", "command": "true"}])
     browser.get(urls[follower])
     wait_for_text(browser, "main", "1. cohort running")
-    assert browser.current_url == urls[leader]
+    wait_for_shown_leader(browser, group.addresses[leader])
     group.processes.pop(leader).send_signal(signal_number)
     group.cluster.scheduler = group.processes[follower]
     next_leader = group.wait_for_leader(excluded=leader)
-    wait_until(lambda: browser.current_url == urls[next_leader], "the browser opens the next leader's page")
+    wait_for_shown_leader(browser, group.addresses[next_leader])
     wait_for_text(browser, "main", "1. cohort running")
+    assert browser.current_url == urls[follower]  # Opening another URL would send the token.
     wait_for_text(browser, "#group", f"{group.addresses[leader]} unreachable")
     save_screenshot(browser, "failover")
 
@@ -259,7 +265,8 @@ def test_page_names_the_tunnel_to_a_leader_that_it_cannot_reach(group: Group, br
     assert not browser.find_element(By.TAG_NAME, "main").is_displayed()
     save_screenshot(browser, "tunnel")
     browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
-    wait_until(lambda: browser.current_url == urls[leader], "the browser opens the leader's page")
+    wait_for_shown_leader(browser, group.addresses[leader])
+    wait_until(browser.find_element(By.TAG_NAME, "main").is_displayed)
 
 
 def test_page_shows_failures_of_every_array_and_of_delayed_tasks(cluster: Cluster, browser: webdriver.Chrome) -> None:

@@ -1,6 +1,7 @@
 """The dashboard against requests without the token, and against other programs on its ports."""
 
 import contextlib
+import http.client
 import http.server
 import os
 import resource
@@ -52,6 +53,12 @@ def test_failed_accept_is_repeated_without_a_busy_loop(start_cluster):
         assert connection.recv(12) == b"HTTP/1.1 200"
 
 
+def fetch_bytes(url, path):
+    with contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=30)) as connection:
+        connection.request("GET", path)
+        return connection.getresponse().read()
+
+
 @contextlib.contextmanager
 def relay_requests(url, target_url):
     """Listens at `url`, answers with the responses of `target_url`, and yields the list of the requested paths."""
@@ -60,7 +67,7 @@ def relay_requests(url, target_url):
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             paths.append(self.path)
-            body = fetch_path(target_url, self.path)[1].encode()
+            body = fetch_bytes(target_url, self.path)
             self.send_response(200)
             self.send_header("Access-Control-Allow-Origin", "*")
             self.end_headers()
@@ -72,6 +79,37 @@ def relay_requests(url, target_url):
             yield paths
         finally:
             server.shutdown()
+
+
+def test_relay_to_the_dashboard_learns_neither_the_token_nor_a_view(stopped_cluster, browser):  # noqa: F811
+    cluster = stopped_cluster
+    cluster.start_scheduler("--http", cluster.reserve_address())
+    url = get_url(cluster)
+    browser.get(url.geturl())
+    wait_for_text(browser, "#connection", "Updated")
+    cluster.kill_scheduler()
+    cluster.start_scheduler("--http", cluster.reserve_address())
+    wait_until(lambda: get_url(cluster).port != url.port, "the dashboard has another port")
+    new_url = get_url(cluster)
+    cluster.start_worker(name="private-name")
+    with relay_requests(url, new_url) as paths:
+        wait_for_text(browser, "body", "private-name")
+    assert paths and [path for path in paths if url.query.removeprefix("token=") in path] == []
+    assert b"private-name" in fetch_bytes(new_url, f"/view/0?{url.query}")
+    view_path = next(path for path in paths if path.startswith("/view/"))
+    replayed_bodies = [fetch_bytes(new_url, view_path) for _ in range(2)]
+    assert all(b"private-name" not in body for body in replayed_bodies)
+    assert replayed_bodies[0][:12] != replayed_bodies[1][:12]  # They have the same key, so their IVs must differ.
+    assert fetch_path(new_url, f"/metrics?{urlsplit(view_path).query}")[0] == 401
+
+
+def test_page_refuses_a_view_that_is_not_encrypted_with_its_token(start_cluster, browser):  # noqa: F811
+    cluster = start_cluster(worker_count=0)
+    browser.get(get_url(cluster).geturl())
+    wait_for_text(browser, "#connection", "Updated")
+    view = fetch_path(get_url(cluster), f"/view/0?{get_url(cluster).query}")[1]
+    browser.execute_script("window.fetch = async () => new Response(arguments[0])", view)
+    wait_for_text(browser, "#connection", "Another program answers")
 
 
 @pytest.mark.parametrize("replaces_own_member", [False, True])
@@ -86,7 +124,6 @@ def test_page_does_not_send_the_token_to_another_program(stopped_cluster, browse
     wait_for_text(browser, "#group", f"{group.addresses[last_member]} follower")
     wait_for_text(browser, "#group", f"{group.addresses[follower]} follower")
     group.kill_members(leader, follower)
-    # The page has then seen its own member fail, so no request is between its challenge and its token.
     wait_for_text(browser, "#group", "No member leads")
     replaced_url = urlsplit(urls[leader if replaces_own_member else follower])
     with relay_requests(replaced_url, urlsplit(urls[last_member])) as paths:

@@ -17,19 +17,18 @@ function rememberDashboardUrls(view) {
   }
 }
 
-// Opens the leader's dashboard if it answers. Otherwise returns the current view of another member, if there is one.
+// Returns the current view of the leader if it answers, and otherwise that of another member, if there is one.
 async function searchOtherMembers(ownView) {
   const views = await Promise.all(ownView.schedulers.map(async ({ address }, index) => {
     const url = dashboardUrls.get(address);
     if (!url || index === ownView.member_index) return null;
-    const view = await fetchView(`${url}view/0`, index, PROBE_TIMEOUT_MS).catch(() => null);
+    const view = await fetchView(url, 0, AbortSignal.timeout(PROBE_TIMEOUT_MS)).catch(() => null);
     // Members on different machines may have the same loopback URL.
-    if (!view?.schedulers.length || view.member_index === ownView.member_index || view.age_seconds > MAX_AGE_SECONDS) return null;
-    if (hasScheduler(view)) location.replace(url + location.search);
+    if (!view?.schedulers.length || view.member_index !== index || view.age_seconds > MAX_AGE_SECONDS) return null;
     rememberDashboardUrls(view);
     return view;
   }));
-  return views.find(Boolean) ?? null;
+  return views.find((view) => view && hasScheduler(view)) ?? views.find(Boolean) ?? null;
 }
 
 // A dashboard on loopback needs a tunnel from the browser's machine.
@@ -46,7 +45,7 @@ function describeGroup(members, reporter) {
   if (!reporter) {
     return ["note",
       createParagraph("This browser reaches no member's dashboard, but another member may lead; see ", createCommand("handoff schedulers"),
-        ". This page moves to the leader's dashboard as soon as it can reach it."),
+        ". This page shows the leader's dashboard as soon as it can reach it."),
       ...members.filter(({ state }) => state === "unknown").flatMap(({ address }) => describeTunnel(address))];
   }
   if (hasScheduler(reporter)) return [""];
@@ -59,7 +58,7 @@ function describeGroup(members, reporter) {
   const { address } = members[leaderIndex];
   if (leaderIndex === reporter.member_index) return ["note", createParagraph(`${address} leads, and is restoring its jobs.`)];
   if (!dashboardUrls.get(address)) return ["note", createParagraph(`${address} leads, and has no dashboard.`)];
-  return ["note", createParagraph(`${address} leads. This page moves to its dashboard as soon as this browser can reach it.`),
+  return ["note", createParagraph(`${address} leads. This page shows its dashboard as soon as this browser can reach it.`),
     ...describeTunnel(address)];
 }
 

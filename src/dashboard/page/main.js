@@ -4,6 +4,7 @@ const POLL_INTERVAL_MS = 2000;
 const MAX_AGE_SECONDS = 8;
 const FETCH_TIMEOUT_MS = 10000;
 const NO_ANSWER = "it does not answer";
+const IV_BYTES = 12;
 const PAGE_SIZE = 10;
 const MAX_DEPARTED_WORKER_COUNT = 1000; // That the scheduler lists.
 const collator = new Intl.Collator("en", { numeric: true });
@@ -37,6 +38,8 @@ const workerColumns = [
   makeColumn("Orphans", "orphan_count", formatCount),
 ];
 
+let sourceUrl = ""; // Of the dashboard whose views this page shows. Empty for the one that has delivered it.
+let refreshController = null;
 let view = null;
 let otherMemberView = null;
 let sampleTimeMs = 0;
@@ -137,50 +140,48 @@ function createColumnHeader(column, index) {
   return header;
 }
 
-async function fetchText(url, timeoutMs) {
-  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => null);
+async function fetchResponse(url, signal) {
+  const response = await fetch(url, { signal }).catch(() => null);
   if (!response?.ok) throw new Error(response ? await response.text() : NO_ANSWER);
-  return response.text();
+  return response;
 }
 
 const formatHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
-// Throws unless the server of `url` proves that it has the token and is the member with `memberIndex`. Another user may
-// own a port whose scheduler or tunnel is not running. http_server.h describes the exchange.
-async function verifyServer(url, memberIndex, timeoutMs) {
-  const token = new URLSearchParams(location.search).get("token");
-  if (!token) return;  // A proxy adds it.
-  // Browsers withhold crypto.subtle from a page that came unencrypted over the network, as its token has.
-  if (!isSecureContext) {
-    if (isLoopbackHost(new URL(url, location).hostname)) throw new Error(NO_ANSWER);
-    return;
-  }
+// Does not send `token`, because another user may own a port whose scheduler or tunnel is not running. http_server.h
+// describes the exchange.
+async function fetchEncryptedText(baseUrl, path, token, signal) {
   const encodeText = (text) => new TextEncoder().encode(text);
-  const key = await crypto.subtle.importKey("raw", encodeText(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
-  const challenge = formatHex(crypto.getRandomValues(new Uint8Array(16)));
-  const computeHmac = async (label) =>
-    formatHex(new Uint8Array(await crypto.subtle.sign("HMAC", key, encodeText(`${label}/${memberIndex}/${challenge}`))));
-  const proof = await fetchText(`${url}?challenge=${challenge}&signature=${await computeHmac("request")}`, timeoutMs);
-  if (proof !== await computeHmac("response")) throw new Error("Another program answers at the dashboard's address");
+  const tokenKey = await crypto.subtle.importKey("raw", encodeText(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const nonce = formatHex(crypto.getRandomValues(new Uint8Array(16)));
+  const computeHmac = async (label) => new Uint8Array(await crypto.subtle.sign("HMAC", tokenKey, encodeText(`${label}/${nonce}/${path}`)));
+  const response = await fetchResponse(`${baseUrl}${path}?nonce=${nonce}&signature=${formatHex(await computeHmac("request"))}`, signal);
+  const body = new Uint8Array(await response.arrayBuffer());
+  const responseKey = await crypto.subtle.importKey("raw", await computeHmac("response"), "AES-GCM", false, ["decrypt"]);
+  const text = await crypto.subtle.decrypt({ name: "AES-GCM", iv: body.subarray(0, IV_BYTES) }, responseKey, body.subarray(IV_BYTES)).catch(() => null);
+  if (!text) throw new Error("Another program answers at the dashboard's address");
+  return new TextDecoder().decode(text);
 }
 
-// `memberIndex` is undefined only before the first view from the server that has just delivered this page.
-async function fetchView(url, memberIndex, timeoutMs) {
-  if (memberIndex !== undefined) await verifyServer(url, memberIndex, timeoutMs);
-  return JSON.parse(await fetchText(url + location.search, timeoutMs));
+async function fetchView(baseUrl, range, signal) {
+  const path = `view/${range}`;
+  const token = new URLSearchParams(location.search).get("token"); // Without one, a proxy adds it.
+  if (token && isSecureContext) return JSON.parse(await fetchEncryptedText(baseUrl, path, token, signal));
+  // Browsers withhold crypto.subtle from a page that came unencrypted over the network, as its token has.
+  if (token && isLoopbackHost(new URL(baseUrl, location).hostname)) throw new Error(NO_ANSWER);
+  return (await fetchResponse(baseUrl + path + location.search, signal)).json();
 }
 
+// Cancels the previous refresh, which may be for another range or wait for a member that no longer answers.
 async function refreshView() {
-  const range = findElement("range").value;
-  let newView = null;
-  try {
-    newView = await fetchView(`view/${range}`, view?.member_index, FETCH_TIMEOUT_MS);
-    fetchError = "";
-  } catch (error) {
-    fetchError = error.message.trim().replace(/\.$/, "");
-  }
-  if (newView && range === findElement("range").value) {
-    view = newView;
+  refreshController?.abort();
+  const controller = (refreshController = new AbortController());
+  setTimeout(() => controller.abort(), FETCH_TIMEOUT_MS);
+  const result = await fetchView(sourceUrl, findElement("range").value, controller.signal).catch((error) => error);
+  if (controller !== refreshController) return;
+  fetchError = result instanceof Error ? result.message.trim().replace(/\.$/, "") || NO_ANSWER : "";
+  if (!fetchError) {
+    view = result;
     sampleTimeMs = Date.now() - 1000 * view.age_seconds;
     renderTotals();
     rememberDashboardUrls(view);
@@ -194,6 +195,10 @@ async function refreshView() {
 async function followLeader() {
   const needsLeader = view?.schedulers.length > 0 && (isStale() || !hasScheduler(view));
   otherMemberView = needsLeader ? await searchOtherMembers(view) : null;
+  if (!otherMemberView || !hasScheduler(otherMemberView)) return;
+  // Opening the leader's own page would send the token, and run the script of whichever program has that port.
+  sourceUrl = dashboardUrls.get(otherMemberView.schedulers[otherMemberView.member_index].address);
+  await refreshView();
 }
 
 async function repeatWhileVisible(action, intervalMs) {
