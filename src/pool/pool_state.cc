@@ -145,10 +145,11 @@ void PoolState::mark_ending_workers() {
   TimeUs planned_us = INT64_MAX;  // Until the planned end of the previous worker, which lasts longer.
   for (Entry* entry : workers) {
     const TimeUs remaining_us = entry->worker->lifetime_us();
-    const TimeUs lifetime_us = now_ - *entry->joined_at + remaining_us;
+    // The sum is negative for a worker that was first seen after the end of its lifetime.
+    const TimeUs lifetime_us = std::max<TimeUs>(now_ - *entry->joined_at + remaining_us, 0);
     // Workers that would end together leave one by one over the last third of their time, and so do their successors.
     const TimeUs spacing_us = lifetime_us / 3 / std::ssize(workers);
-    planned_us = std::clamp(planned_us - spacing_us, remaining_us - std::abs(lifetime_us) / 3, remaining_us);
+    planned_us = std::clamp(planned_us - spacing_us, remaining_us - lifetime_us / 3, remaining_us);
     // The successor should be there when the scheduler starts to copy the outputs, in the last tenth of the time.
     // It should also precede the worker's own last drain, which lasts at most half of the time limit. The lifetime ends
     // in the middle of that drain.

@@ -403,5 +403,20 @@ TEST_F(PoolStateTest, RandomEventsNeverExceedTheMaximumOrLeaveAnAllocation) {
   }
 }
 
+// UBSan reports a signed overflow if the negative lifetime is used.
+TEST_F(PoolStateTest, WorkerThatIsFirstSeenAfterItsLifetimeGetsASuccessor) {
+  start_pool(1);
+  state_->handle_allocations(now_, {});
+  state_->handle_start(now_, "late");
+  pb::PoolDemand demand;
+  demand.set_has_live_jobs(true);
+  demand.set_load(1);
+  pb::PoolWorker& worker = *demand.add_workers();
+  worker.set_allocation("late");
+  worker.set_is_connected(true);
+  worker.set_lifetime_us(-kSecond);
+  EXPECT_EQ(state_->handle_demand(now_ + kSecond, demand).start_count, 1);
+}
+
 }  // namespace
 }  // namespace handoff
