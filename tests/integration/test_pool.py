@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import BINARY, Cluster, make_wait_command, read_tree, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, Cluster, make_wait_command, read_tree, wait_until
 
 WORKER_COMMAND = (
     f"exec {BINARY} worker --directory $0/$$ --name $$ --cpus 2 --listen 127.0.0.1:0 --zone all --ephemeral"
@@ -104,14 +104,15 @@ def test_workers_follow_the_demand(cluster, pool, tmp_path):
 @pytest.mark.parametrize("holder", ["none", "store", "worker"])
 def test_task_that_outlasts_the_workers_fails(cluster, pool, tmp_path, holder):
     """`holder` keeps the task's input. For a worker, the pool has to start one successor after another."""
-    pool.start(2, command=f"{WORKER_COMMAND} --time-limit 4s --drain-timeout 1s")
+    pool.start(2, command=f"{WORKER_COMMAND} --time-limit 8s --drain-timeout 2s")
     tasks = [{"name": "long", "command": make_wait_command(tmp_path / "gate"), "retries": 0}]
     if holder != "none":
         tasks[0]["inputs"] = ["first/x"]
         tasks.append({"name": "first", "command": "echo 1 > out/x", "outputs": ["x"]})
     tasks.append({"hold_on_failure": 0} | ({"store": f"file://{tmp_path}/store"} if holder == "store" else {}))
     job_id = cluster.submit(tasks)
-    message = cluster.run("wait", job_id, exit_code=1).stderr
+    # An allocation whose worker starts late or stalls does not count, and the next attempt can then wait for a lease.
+    message = cluster.run("wait", job_id, exit_code=1, timeout=4 * TIMEOUT_SECONDS).stderr
     assert re.search(r"task long failed: time limits have ended \d+ of .* run time of \d.* have about \d", message)
     wait_until(lambda: not pool.list_live_runs(), "every worker has left")
 
