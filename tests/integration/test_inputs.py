@@ -273,12 +273,13 @@ def test_reference_is_read_a_few_times_for_many_tasks(start_worker, run_tasks, r
         inputs = ["p/r", f"t{index - 1}/x"] if index else ["p/r"]
         tasks.append(make_task(f"t{index}", f"md5sum < {path} > out/x", inputs))
     # Compaction removes pages from the worker's mapping, as an eviction does, and the worker must then verify again.
-    # So a job with too many reads is repeated if the kernel has moved pages meanwhile.
+    # So a job with too many reads is repeated if the kernel has moved pages meanwhile. So is one with a
+    # single extra read, which the worker needs if another program's sync cleans an archive's pages as it is written.
     for _ in range(8):
         moved_count, earlier_bytes = count_moved_pages(), get_read_bytes(cluster.workers["worker"])
         assert set(run_tasks(cluster, tasks).values()) == {expected}
         read_count = (get_read_bytes(cluster.workers["worker"]) - earlier_bytes) / size_bytes
-        if read_count < 5.5 or count_moved_pages() == moved_count:
+        if read_count < 5.5 or (read_count >= 6.5 and count_moved_pages() == moved_count):
             break
         shutil.rmtree(results)
         wait_until(lambda: not cluster.workers["worker"].list_job_entries())
