@@ -132,9 +132,10 @@ def test_submit_fails_if_its_collector_does_not_start(cluster, results):
 
 
 @pytest.mark.parametrize("command", ["true", "false"])
-def test_access_file_can_be_deleted_after_submit(cluster, results, tmp_path, command):
+def test_access_file_can_be_deleted_after_submit(cluster, results, command):
     job = cluster.write_job(f"tasks.t = {TASK}".replace("echo", f"{command}; echo").replace("{ ", "{ retries = 0, "))
-    access_file = shutil.copy(cluster.access_file, tmp_path / "access")
+    # Cluster.close recognizes a detached collector by the directory of its access file.
+    access_file = shutil.copy(cluster.access_file, cluster.directory / "access-copy")
     cluster.run("submit", job, "--results", results, "--access", access_file)
     os.unlink(access_file)
     cluster.run("wait", 1, exit_code=int(command == "false"))
