@@ -140,11 +140,12 @@ In these runs, ptrace stopped the sampling thread for 100 ms once the writer had
 
 | Worker | Over 300 MB: one file | Many files | Many directories | Largest |
 |---|--:|--:|--:|--:|
+| 0.5.0 | 6 of 12 | 10 of 12 | 10 of 12 | 586 MB |
 | Before | 12 of 12 | 5 of 12 | 7 of 12 | 608 MB |
 | Counting from 3/4 of the free space, with an allowance of 1/4 | 1 of 12 | 0 of 12 | 0 of 12 | 310 MB |
 | **From 5/8 with 1/8, and the pause lists only the tasks' trees instead of all processes** | 0 of 12 | 0 of 12 | 0 of 12 | 277 MB |
 
-The two changes of the last row were not measured apart. With the default limit, 3,000 empty tasks took 6.1 to 6.6 s against 6.4 to 6.7 s, and the supervisor 25 ms
+So it was no regression. The two changes of the last row were not measured apart. With the default limit, 3,000 empty tasks took 6.1 to 6.6 s against 6.4 to 6.7 s, and the supervisor 25 ms
 of CPU time in both. With a limit of 300 MB it took 110 to 140 ms instead of 25, since it wakes for each deadline. Four sleeping tasks under that limit cost the
 worker 12% of a CPU instead of 10%. In 150 tests of small disks and pauses, the counters paused a task only in the new test.
 

@@ -172,3 +172,8 @@ late-worker test if an awaited worker is lost after a quarter. They take 12 s lo
 | `test_takeover_keeps_the_tasks_whose_entries_are_declared_later`, once under ASan | A forked reader of external files did not report for 10 s. The likely cause is a fork while the thread of the client's notice was starting and held a lock of the sanitizer's allocator. 1,374 further runs did not show it | The client waits until that thread sleeps |
 | Any bucket test of `tests/faults`, after one of `tests/integration` in the same process | Each suite entered a new network namespace, and the session's MinIO stayed in the first | A process enters one only once |
 | `test_limit_holds_while_the_event_loop_gets_no_cpu_time`, once under TSan at a load of 60 | The task's process stayed until the event loop continued. The likely cause is that the test stopped the loop while that held a lock | It stops the loop only in `epoll_wait` |
+| `test_limit_holds_in_a_sandbox_with_many_files`, twice | [The product](disk-limit.md#a-stalled-sample) | The test is unchanged |
+| `test_task_that_outlasts_the_workers_fails`, under UBSan with injected stalls | The pool first saw a worker after the end of its lifetime, and a subtraction overflowed | That lifetime counts as 0 |
+| The same test, in 3 of 3 cases with stalls for half of the time | A stall of 4 s ended a worker before it could drain, and each later stall restarted the wait for its lease, as designed. It passed in 6 of 6 cases under TSan beside 12 busy loops on 3 cores | The time limit is 8 s and the test's timeout 6 minutes. The assertions are unchanged |
+| `test_reference_is_read_a_few_times_for_many_tasks[user_without_namespaces-directory]`, once | It read 5 times in 100 of 100 runs, against a limit of 5.5. Beside a loop of `syncfs` it read 6 times in 1 of 12. By the code, the worker must hash an archive again if its pages are no longer dirty | A job with exactly one extra read is repeated, as after a page migration. The limit is unchanged |
+| `test_access_file_can_be_deleted_after_submit` | It could leave a collector, because the teardown recognizes one by the directory of its access file | The copy is in that directory |
