@@ -15,12 +15,30 @@ depends on no call. The rest becomes terms, which a runner evaluates in the sand
 | Who schedules | One job, with a task per shard | miniwdl's state machine yields a call only after its inputs exist |
 | What a task receives | Its own syntax tree as JSON, without positions | A pickle of the document, as in a prototype on 0.5.0: any edit outdates every task |
 | Workflow outputs | The producers' outputs are the results. The client evaluates the terms, or for a URL a last task that reads only records | A task per output gathers the cohort, so an added sample would rerun every shard |
-| Paths in commands | The inputs are renamed in the sandbox, which is a constant directory | Symbolic links: a model that tested as a user got 0 lines from `mv FILE x; cat x`, and an archive of links from `tar` |
+| Paths in commands | The inputs are renamed in the sandbox | Symbolic links: a model that tested as a user got 0 lines from `mv FILE x; cat x`, and an archive of links from `tar` |
 | A call's `File` as a `String` in the workflow | It is staged if the task uses the `String` outside `basename`, and paths with the stem of a staged file are translated. Other such text fails | Failing all of them, as at first, rejects `String input_bam` and the prefix of an index. Staging the files behind every `String` would download a BAM for the name in its struct, or for a name that `sub` builds |
 
 miniwdl 1.13.1 rounds the quotient of two Floats down, strips only one line break in `read_string`, parses numbers as Python does, and turns
 `None` into an empty String. We correct those. It also reads the literal `010` as ten, and accepts `prefix` of nested arrays, `true` for an `Int`
 and unknown struct members in the inputs. We refuse those. WARP's joint genotyping assigns an `Int?` to an `Int`, so WDL 1.0 gets miniwdl's lenient type check.
+
+## A path that leaves its call
+
+Inside a task, a `File` that becomes a `String` is a path in that call's sandbox, and an output can carry it to another call. Every call numbered its input
+directories from `inputs/0`. So wherever two calls had the same working directory (a container, `--constant-directory` or a reused sandbox), the second read its
+own input of that basename, with exit code 0.
+
+| Option | Result |
+|---|---|
+| A `String` output that starts with such a path fails whatever uses it | Built first (`a13585e1`), and kept for its clear message. A model's review found that `"-- " + file` still passed, and showed the wrong result with a test |
+| Fail every `String` that contains such a path | Rejects the common `read_string` of `md5sum FILE` or `wc -l FILE` |
+| **Each call's inputs are below a number of its own, the CRC-32 of its task's name** | Chosen. The path names no file in another call. It is the same in a rerun, and digits keep `sub(path, ".bam", ...)` from matching a task's name |
+
+Two limits remain. The first rule also fails a valid workflow whose `String` output merely starts with an input's path, such as a line of `grep -H`. And a call that
+prints `$PWD/x` gives a later call the path of that call's own `x`, if it has created one.
+
+A workflow's output that is built from a call's `File`, as in `sub(call.bam, "bam$", "bai")`, failed after the run, because only the inputs of calls fetched the
+other `File` outputs of that producer. Outputs now use the same rule, so all of those files are delivered.
 
 ## Sections that a call decides
 
@@ -67,6 +85,7 @@ Python has no S3 client, and another one would repeat `--storage`. So `handoff s
 ## The examples of the 1.1 specification
 
 We ran the 161 examples of the specification's 1.1 branch (722b44e) with `--local 1 --no-containers` and the data of openwdl/wdl-tests. Files were compared by name.
+A second run on the final code of 0.6.0 gave the same counts. It did not repeat the corrected examples, and left out the last row.
 
 | Count | Outcome | Examples |
 |---|---|---|

@@ -282,6 +282,46 @@ def test_path_of_another_calls_input_fails(tmp_path, use):
     assert "the workflow has built the String /handoff-call/main.first/" in run_workflow(tmp_path, text, exit_code=1)
 
 
+def test_path_within_a_string_names_no_input_of_another_call(tmp_path):
+    """Both calls of `read` have the same working directory, and an input with the same basename."""
+    text = f"""version 1.1 {ECHO_TASK}
+        task read {{
+          input {{ File own  String? arguments }}
+          command <<< cat ~{{arguments}} >>>
+          output {{ String next_arguments = "-- " + own }}
+        }}
+        workflow main {{
+          call echo  call echo as other  call read as first {{ input: own = echo.out }}
+          call read as second {{ input: own = other.out, arguments = first.next_arguments }}
+        }}"""
+    error = run_workflow(tmp_path, text, None, "--constant-directory", exit_code=1)
+    assert "main.second" in error and "out.txt: No such file or directory" in error
+
+
+@pytest.mark.parametrize("has_url", [False, True])
+def test_output_may_be_built_from_a_file_of_a_call(tmp_path, has_url):
+    (tmp_path / "main.wdl").write_text(f"""version 1.1 {ECHO_TASK}
+        workflow main {{
+          scatter (name in ["a"]) {{ call echo as shard  File shard_index = shard.out + ".idx" }}
+          call echo
+          output {{ File index = sub(echo.out, "txt$", "txt.idx")  Array[File] indexes = shard_index }}
+        }}""")
+    prefix = "file://" * has_url
+    run_wdl(tmp_path, "run", "main.wdl", "--results", f"{prefix}{tmp_path}/results", "--local", "1")
+    outputs = json.loads((tmp_path / "results/outputs.json").read_text())
+    paths = [outputs["main.index"], *outputs["main.indexes"]]
+    assert [Path(path.removeprefix(prefix)).read_text() for path in paths] == ["index\n"] * 2
+
+
+def test_only_a_top_level_key_is_a_comment_that_may_repeat(tmp_path):
+    (tmp_path / "main.wdl").write_text("version 1.1\nworkflow main { input { Map[String, Int] counts } }")
+    arguments = ["validate", "main.wdl", "--inputs", "inputs.json"]
+    (tmp_path / "inputs.json").write_text('{"#": "a", "#": "b", "main.counts": {"#x": 1}}')
+    run_wdl(tmp_path, *arguments)
+    (tmp_path / "inputs.json").write_text('{"main.counts": {"#x": 1, "#x": 2}}')
+    assert "key='#x' occurs 2 times" in run_wdl(tmp_path, *arguments, exit_code=2).stderr
+
+
 def test_files_as_strings(tmp_path):
     (tmp_path / "ref.fa").write_text("ref\n")
     (tmp_path / "ref.fa.fai").write_text("fai\n")

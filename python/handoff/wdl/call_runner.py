@@ -194,7 +194,7 @@ class CallRunner:
     def _mark_input_paths(self, value: Value.Base) -> None:
         """Gives a String that is a path of this call's inputs its stable value, which check_text refuses.
 
-        In another call, the path itself would name that call's own input.
+        The path itself names no file outside this call.
         """
         if type(value) is Value.String and value.value.startswith(f"{self._sandbox.visible_root}/inputs/"):
             value.value = self._get_stable_value(value.value)

@@ -153,17 +153,26 @@ def _check_input_value(value: Value.Base) -> None:
         _check_input_value(child)
 
 
-def _make_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
-    for key, count in Counter(key for key, _ in members).items():
-        if count > 1 and not key.startswith("#"):
-            raise ValueError(f"key={key!r} occurs {count} times")
-    return dict(members)
+def _parse_inputs(text: bytes) -> Any:
+    """Refuses duplicate keys, except for comments, which are the keys of the outermost object that start with #."""
+    key_lists: list[list[str]] = []
+
+    def make_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
+        key_lists.append([key for key, _ in members])
+        return dict(members)
+
+    entries = json.loads(text, object_pairs_hook=make_object)
+    for keys in key_lists:
+        for key, count in Counter(keys).items():
+            if count > 1 and not (keys is key_lists[-1] and key.startswith("#")):
+                raise ValueError(f"key={key!r} occurs {count} times")
+    return entries
 
 
 def load_inputs(path: str | None, target: Tree.Workflow | Tree.Task) -> dict[str, Value.Base]:
     """Returns the values by name, without the name of `target`. Relative paths start at the current directory."""
     try:
-        entries = json.loads(Path(path).read_bytes(), object_pairs_hook=_make_object) if path else {}
+        entries = _parse_inputs(Path(path).read_bytes()) if path else {}
     except ValueError as error:
         raise WorkflowError(f"{path}: {error}") from error
     if not isinstance(entries, dict):

@@ -7,7 +7,6 @@ import hashlib
 import os
 import sys
 from collections.abc import Iterator
-from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -96,10 +95,21 @@ def _find_input_accesses(definition: TaskDefinition) -> dict[str, Access]:
     return accesses
 
 
+def _add_sibling_files(dependencies: Dependencies, plan: Plan) -> None:
+    """A path that is built from a call's File may name any File output of that call."""
+    for task_name, is_required in dependencies.sibling_reads:
+        producer = plan.calls_by_name.get(task_name)
+        for output in producer.task.outputs if producer else ():
+            if isinstance(output.type, Type.File):
+                term = CallOutput(task_name, output.name, f"{task_name}/{output.name}", output.type.optional)
+                dependencies.add_term(term, Access.CONTENT, is_required)
+
+
 def find_output_dependencies(plan: Plan, access: Access = Access.CONTENT) -> Dependencies:
     dependencies = Dependencies()
     for term in plan.outputs.values():
         dependencies.add_term(term, access)
+    _add_sibling_files(dependencies, plan)
     return dependencies
 
 
@@ -127,22 +137,13 @@ class _JobBuilder:
         self._templates: dict[tuple[int, bool], _TaskTemplate] = {}
         self._note_reads(self._delivered)
 
-    @cached_property
-    def _calls_by_name(self) -> dict[str, Call]:
-        return {call.context.task_name: call for call in self._plan.calls}
-
     def find_call_dependencies(self, call: Call) -> Dependencies:
         template = self._get_template(call)
         dependencies = Dependencies(call.context.gates)
         dependencies.inputs[template.definition_input] = True
         for name, term in call.inputs.items():
             dependencies.add_term(term, template.input_accesses[name])
-        for task_name, is_required in dependencies.sibling_reads:
-            producer = self._calls_by_name.get(task_name)
-            for output in producer.task.outputs if producer else ():
-                if isinstance(output.type, Type.File):
-                    term = CallOutput(task_name, output.name, f"{task_name}/{output.name}", output.type.optional)
-                    dependencies.add_term(term, Access.CONTENT, is_required)
+        _add_sibling_files(dependencies, self._plan)
         return self._note_reads(dependencies)
 
     def find_split_dependencies(self, split: Split) -> Dependencies:

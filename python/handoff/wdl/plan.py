@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 from WDL import Tree
@@ -66,3 +67,8 @@ class Plan:
     calls: list[Call] = field(default_factory=list)
     splits: list[Split] = field(default_factory=list)
     outputs: dict[str, Term] = field(default_factory=dict)
+
+    @cached_property
+    def calls_by_name(self) -> dict[str, Call]:
+        """Requires a complete plan."""
+        return {call.context.task_name: call for call in self.calls}

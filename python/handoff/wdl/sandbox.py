@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
@@ -45,6 +46,8 @@ class Sandbox(FileAccess):
         super().__init__(f"{self.root}/written")
         self._source_files, self._absolute_paths = request.source_files, request.absolute_paths
         self._file_outputs = set(request.file_outputs)
+        # A path that another call has put into a String must not name an input of this one.
+        self._inputs_directory = f"inputs/{zlib.crc32(request.task_name.encode())}"
         self._input_directories: dict[str, str] = {}
         self._moved_paths: dict[str, str] = {}
         self._values_by_stem: dict[str, list[str]] | None = None
@@ -74,7 +77,7 @@ class Sandbox(FileAccess):
     def get_visible_path(self, value: str) -> str:
         if self.is_written(value):
             return value
-        next_directory = f"inputs/{len(self._input_directories)}"
+        next_directory = f"{self._inputs_directory}/{len(self._input_directories)}"
         original_directory = os.path.normpath(os.path.dirname(self._absolute_paths.get(value, value)))
         directory = self._input_directories.setdefault(original_directory, next_directory)
         path = f"{directory}/{os.path.basename(value)}"
