@@ -47,6 +47,8 @@ def read_results(workload: Workload, results_directory: Path) -> list[Record]:
 def list_stray_files(workload: Workload, results_directory: Path) -> list[str]:
     """Returns the relative paths of the files that are neither a part of a result, its backup, nor metadata."""
     expected = {file for name in list_result_paths(workload, results_directory) for file in list_object_files(name)}
+    # The backups of a deleted result remain, also if the resume that should restore it fails.
+    expected |= {file for name in workload.deleted_results for file in list_object_files(name)}
     files = (str(path.relative_to(results_directory)) for path in results_directory.rglob("*") if not path.is_dir())
     return [file for file in files if BACKUP_PREFIX.sub("", file) not in expected and not METADATA_PATH.fullmatch(file)]
 
@@ -86,6 +88,7 @@ def invalidate_results(generator: random.Random, kinds: list[str], workload: Wor
             paths.remove(path)
             if kind == "delete":
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
+                workload.deleted_results.add(str(path.relative_to(results_directory)))
             else:
                 flip_last_bit(Path(generator.choice(list_object_files(str(path)))))
 

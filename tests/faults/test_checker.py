@@ -482,6 +482,20 @@ def test_only_results_and_metadata_are_not_stray(tmp_path, path):
     assert list_stray_files(workload, tmp_path) == [path]
 
 
+@pytest.mark.parametrize("is_deleted_by_load", [False, True])
+def test_backup_of_a_missing_result_is_stray_unless_the_load_deleted_the_result(tmp_path, is_deleted_by_load):
+    workload = write_results(tmp_path, ["x"])
+    [name] = [result["name"] for result in read_results(workload, tmp_path)]
+    backup = f".handoff/replaced/{'0' * 16}/{name}"
+    (tmp_path / backup).parent.mkdir(parents=True)
+    (tmp_path / backup).touch()
+    if is_deleted_by_load:
+        invalidate_results(random.Random(1), ["delete"], workload, tmp_path)
+    else:
+        (tmp_path / name).unlink()
+    assert list_stray_files(workload, tmp_path) == ([] if is_deleted_by_load else [backup])
+
+
 @pytest.mark.parametrize("names", [[], ["x"], ["x", "y.d"]])
 @pytest.mark.parametrize("seed", range(4))
 def test_invalidation_does_not_delete_the_result_that_it_corrupted(tmp_path, names, seed):

@@ -23,6 +23,7 @@ class Workload:
         self.priority = 0
         self.hold_seconds = 0  # hold_on_failure.
         self.tasks: list[Record] = []
+        self.deleted_results: set[str] = set()  # Names that the load has deleted from the results directory.
         self._file_sizes: dict[str, int] = {}
         self._revisions: Counter[str] = Counter()  # By task name or files/NAME.
 
