@@ -75,6 +75,9 @@ it finds any, it waits for one lease and aborts them, unless a successor has app
 and left none in the same four runs. Writing the marker first would show a dead predecessor with one request per task, but not a lost reply.
 It is written first too, for [cancelled jobs](bucket-history.md).
 
+The release's promise check found that this listing missed the keys that only an aborted predecessor had written, as when a rerun omits an
+optional result. It now covers those keys too.
+
 ## A worker that sees another location
 
 With `file://` results and one of two workers without the mount, a job finished with "8/8 results" while four of them were on that worker's own

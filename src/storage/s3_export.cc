@@ -74,9 +74,16 @@ class S3Export final : public StagedExport {
   }
 
   absl::Status abort_orphaned_uploads() override {
-    std::vector<std::vector<ListedUpload>> listings(objects_.size());
-    HANDOFF_RETURN_IF_ERROR(run_until_error(objects_.size(), kSmallRequestConcurrency, [&](size_t index) {
-      HANDOFF_ASSIGN_OR_RETURN(listings[index], list_uploads(client_, get_url(objects_[index].path)));
+    std::vector<std::string> paths;
+    paths.reserve(objects_.size());
+    for (const Object& object : objects_) paths.push_back(object.path);
+    // The receipt also ends the search at the paths that only an aborted export has written.
+    for (const auto& [path, token] : context_.own_uploads) {
+      if (find_object(path) == nullptr && (paths.empty() || paths.back() != path)) paths.push_back(path);
+    }
+    std::vector<std::vector<ListedUpload>> listings(paths.size());
+    HANDOFF_RETURN_IF_ERROR(run_until_error(paths.size(), kSmallRequestConcurrency, [&](size_t index) {
+      HANDOFF_ASSIGN_OR_RETURN(listings[index], list_uploads(client_, get_url(paths[index])));
       return absl::OkStatus();
     }));
     std::vector<ListedUpload> uploads;

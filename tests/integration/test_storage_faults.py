@@ -81,6 +81,25 @@ def test_export_aborts_an_upload_whose_id_was_lost(bucket: Bucket, start_cluster
     assert bucket.list_incomplete_uploads() == []
 
 
+def test_export_aborts_a_lost_upload_of_a_result_that_is_now_absent(
+    bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(worker_count=0)
+    hold = Fault("hold", r"^PUT .*/a/x\?")
+    bucket.proxy.faults = [Fault("lose_reply", r"^POST .*/a/x\?uploads", count=1), hold]
+    gate = tmp_path / "gate"
+    task = {"name": "a", "command": f"[ -e {gate} ] || echo a > out/x", "optional_outputs": ["x"], "results": ["x"]}
+    job_id = cluster.submit([task], "--results", bucket.url)
+    writer = cluster.start_worker()
+    wait_until(lambda: hold.hit_count > 0, "the export writes to its second upload")
+    assert len(bucket.list_incomplete_uploads()) >= 2
+    gate.touch()
+    writer.kill()
+    cluster.start_worker()
+    cluster.run("wait", job_id)
+    wait_until(lambda: not bucket.list_incomplete_uploads(), "the uploads are aborted", timeout=30)
+
+
 def test_write_that_lands_after_the_end_of_the_job_is_deleted(
     bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
