@@ -140,14 +140,22 @@ def test_example_survives_lost_workers_and_resumes_in_a_bucket(bucket, start_clu
         called = subprocess.check_output(query, input=vcf).decode().splitlines()
         assert sorted(called) == sorted((example / "data/planted.tsv").read_text().splitlines())
 
+    def can_uploads_survive(worker_name: str) -> bool:
+        """Nothing can recompute them, and the second copy that a loss has taken returns only after a moment."""
+        survivors = {name for name, worker in cluster.workers.items() if worker.process.poll() is None} - {worker_name}
+        uploads = cluster.get_json("objects", job_id, "--prefix=files/messages/")
+        assert uploads
+        return all(upload["stored_url"] or survivors.intersection(upload["holders"]) for upload in uploads)
+
     job_id = submit_workflow()
     wait_until(lambda: len(cluster.get_json("tasks", job_id, "--state=running", "--prefix=variant_calling.merge")) == 3)
     # The successor of an interrupted export would wait for a lease.
     wait_until(lambda: len(bucket.list_keys("out/variant_calling.align_chunk/")) == 12)
     for worker in list(cluster.workers.values()):
+        wait_until(lambda name=worker.name: can_uploads_survive(name), f"the uploads have a copy beside {worker.name}")
         worker.kill()
         delete_test_files(worker.directory)
-        cluster.start_worker(name=worker.name, cpus=4)
+        cluster.start_worker(cpus=4)
     (example / "release").touch()
     check_calls(job_id)
     assert cluster.get_status(job_id)["rerun_count"] > 0
