@@ -86,3 +86,19 @@ It has not run on a cluster. No variant changed independent, joint or large-obje
 
 In 20,000 seeds each of the default and the hostile policy, about 77,000 tasks were saved after a copy had left early, 94 lost an output
 first, and 20 were discarded for a restart. None was superseded at that point, so that case has a test of its own.
+
+## Measured again for release 0.6.0
+
+The question was whether early copies still gain anything, or can be deleted. The simulator's option `--early-report-delay-us 0` turns them off:
+
+```sh
+bench/run_simulations.py standard zones random --count 100 --max-tasks 3000 --seeds 3 --compare 'off=--early-report-delay-us 0'
+```
+
+| Case | Makespan with them over that without |
+|---|--:|
+| `fleet`, `fleet-zones`, `fleet-two-sites` | 0.87, 0.89, 0.93 |
+| `independent`, `shuffle`, `joint` | 0.92, 0.97, 1.01 |
+| The 12 other standard cases, and 100 random pipelines, whose syncs take 5 ms | 0.99 to 1.00 |
+
+So they stay. The gain is not confirmed on real machines: the only comparison there is the one above, with equal medians and a spread of 38 to 66 s.

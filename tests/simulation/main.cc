@@ -115,6 +115,7 @@ void add_scheduler_options(CLI::App& command, SchedulerOptions& options) {
   command.add_option("--lease-us", options.lease_us);
   command.add_option("--missing-input-timeout-us", options.missing_input_timeout_us);
   command.add_option("--max-worker-losses", options.max_worker_losses);
+  command.add_option("--early-report-delay-us", options.early_report_delay_us, "0: no early copies");
   command.add_option("--digest-interval-us", options.digest_interval_us);
   command.add_option("--snapshot-interval-bytes", options.snapshot_interval_bytes);
 }
