@@ -28,6 +28,19 @@ ObjectContent get_current_content(const JobHistory& job, ObjectIndex object) {
                                                                           : job.get_content(object);
 }
 
+// The disks are sized for a job whose results are collected. Returns whether its collector has yet to start, and its
+// saved results alone take over half of all disks.
+bool do_results_fill_disks(const World& world, const JobHistory& job) {
+  const JobScenario& scenario = job.scenario;
+  if (!job.graph.get_results_url().empty() || world.get_time() >= scenario.submit_time + scenario.collector_delay_us)
+    return false;
+  uint64_t result_bytes = 0, pool_bytes = 0;
+  for (ObjectIndex object = 0; object < job.graph.get_object_count(); ++object)
+    result_bytes += job.graph.is_result(object) ? job.get_content(object).size_bytes : 0;
+  for (const WorkerSettings& worker : world.scenario.workers) pool_bytes += worker.disk_limit_bytes;
+  return result_bytes > pool_bytes / 2;
+}
+
 }  // namespace
 
 void PromiseChecker::observe_store_write(uint32_t worker, const std::string& url, const ObjectContent& content) {
@@ -64,6 +77,7 @@ void PromiseChecker::check_store_order(const pb::StoreCopy& order) {
   const bool lacks_space_until_join = !std::ranges::all_of(first_lease_times_, &std::optional<TimeUs>::has_value) &&
                                       std::ranges::any_of(world_.workers, is_half_full);
   const bool is_stable = world_.scenario.faults.empty() && !job.scenario.may_exceed_disks && !lacks_space_until_join &&
+                         !do_results_fill_disks(world_, job) &&
                          std::ranges::all_of(world_.scenario.workers,
                                              [](const WorkerSettings& worker) { return worker.time_limit_us == 0; });
   SIMULATION_EXPECT(!is_stable || job.get_rerun_mode(job.graph.get_producer(order.id().object())) == RerunMode::kNever,

@@ -4,6 +4,7 @@
 #include "simulation/hold_scenario.h"
 #include "simulation/random_scenario.h"
 #include "simulation/simulation.h"
+#include "simulation/store_scenario.h"
 
 namespace handoff::simulation {
 namespace {
@@ -15,6 +16,12 @@ TEST(CheckerSeedsTest, ReplicaOfDiscardedAttemptDoesNotPreventRerun) {
 TEST(CheckerSeedsTest, StoppedJobAbandonsLostResult) {
   Scenario scenario = generate_random_scenario(1861000781, Focus::kRedundancy);
   add_held_jobs(scenario);
+  EXPECT_EQ(run_simulation(scenario).violation, "");
+}
+
+TEST(CheckerSeedsTest, JobSpillsResultsThatFillTheDisksBeforeItsCollectorStarts) {
+  Scenario scenario = generate_random_scenario(10107152, std::nullopt);
+  add_storage(scenario, /*exports_results=*/false);
   EXPECT_EQ(run_simulation(scenario).violation, "");
 }
 
