@@ -187,5 +187,77 @@ TEST_F(PoolTest, ReportsNoDemandUntilTheWorkersHaveReturnedAfterARestart) {
   EXPECT_EQ(send_request(request_).workers_size(), 1);
 }
 
+class OverlongTaskTest : public PoolTest {
+ protected:
+  static constexpr TimeUs kLifetimeUs = 20 * kSecond;
+
+  // Runs the only task on a new worker of the pool, until that worker's time limit. The pool does not see the end yet.
+  void run_until_time_limit(
+      uint64_t worker_id, const std::function<void()>& run_meanwhile = [] {}) {
+    allocations_[worker_id] = fmt::format("p/{}", worker_id);
+    lifetime_ends_[worker_id] = now_ + kLifetimeUs;
+    responsive_worker_ids_.insert(worker_id);
+    connect_worker(worker_id, 4);
+    advance_time(kSecond);
+    ASSERT_EQ(assigned_attempts_[worker_id].size(), 1U);
+    pb::WorkerMessage message;
+    *message.mutable_attempt_started()->mutable_id() = assigned_attempts_[worker_id].front();
+    send_message(worker_id, message);
+    send_request(request_);
+    run_meanwhile();
+    advance_time(kLifetimeUs - kSecond);
+    message.mutable_drain_request();
+    send_message(worker_id, message);
+    exit_worker(worker_id);
+  }
+
+  // The third time limit ends the task while worker 9 is connected, which is not the pool's and has `cpus` CPUs.
+  void end_three_attempts(uint32_t cpus, std::optional<TimeUs> lifetime_us) {
+    submit_tasks(make_tasks("long", 1, R"(,"cpus":2)"));
+    for (const uint64_t worker_id : {2, 3}) {
+      run_until_time_limit(worker_id);
+      ASSERT_EQ(poll_job_state(), "running");
+    }
+    run_until_time_limit(4, [&] {
+      if (lifetime_us) lifetime_ends_[9] = now_ + *lifetime_us;
+      responsive_worker_ids_.insert(9);
+      connect_worker(9, cpus);
+    });
+  }
+
+  std::string poll_job_state() {
+    send_request(request_);
+    advance_time(kSecond);
+    return query_status(1).job_status().state();
+  }
+};
+
+TEST_F(OverlongTaskTest, SurvivesWhileAWorkerWithMoreTimeCanRunIt) {
+  end_three_attempts(4, 10 * kLifetimeUs);
+  EXPECT_EQ(poll_job_state(), "running");  // It was pending at this request,
+  EXPECT_EQ(poll_job_state(), "running");  // and assigned at this one.
+  ASSERT_EQ(assigned_attempts_[9].size(), 1U);
+  send_attempt_succeeded(9, from_proto(assigned_attempts_[9].front()), {});
+  EXPECT_EQ(poll_job_state(), "finished");
+}
+
+TEST_F(OverlongTaskTest, FailsOnceTheWorkerWithMoreTimeHasLeft) {
+  end_three_attempts(4, std::nullopt);
+  EXPECT_EQ(poll_job_state(), "running");
+  exit_worker(9);
+  EXPECT_EQ(poll_job_state(), "failed");
+  EXPECT_THAT(query_status(1).job_status().errors(), Contains(HasSubstr("time limits have ended 3 of its attempts")));
+}
+
+TEST_F(OverlongTaskTest, FailsIfTheWorkerWithMoreTimeIsTooSmall) {
+  end_three_attempts(1, std::nullopt);
+  EXPECT_EQ(poll_job_state(), "failed");
+}
+
+TEST_F(OverlongTaskTest, FailsIfTheOtherWorkerHasLessTimeLeft) {
+  end_three_attempts(4, kLifetimeUs * 3 / 2);
+  EXPECT_EQ(poll_job_state(), "failed");
+}
+
 }  // namespace
 }  // namespace handoff

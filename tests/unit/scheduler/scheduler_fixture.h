@@ -47,6 +47,7 @@ class SchedulerTest : public testing::Test {
     hello.set_is_ephemeral(ephemeral_worker_ids_.contains(worker_id));
     hello.set_allocation(allocations_[worker_id]);
     hello.set_disk_limit_bytes(kDiskLimitBytes);
+    hello.set_lifetime_us(get_lifetime(worker_id));
     hello.mutable_replicas()->Add(replicas.begin(), replicas.end());
     send_message(worker_id, message);
     ++session_epochs_[worker_id];
@@ -56,6 +57,16 @@ class SchedulerTest : public testing::Test {
     send_hello(worker_id, cpus, replicas);
     pb::WorkerMessage message;
     message.mutable_ready();
+    send_message(worker_id, message);
+  }
+
+  // The supervisor reports that the worker's processes are gone.
+  void exit_worker(uint64_t worker_id) {
+    responsive_worker_ids_.erase(worker_id);
+    scheduler_->handle_disconnect(worker_id);
+    pb::WorkerMessage message;
+    message.mutable_worker_exited()->set_worker_id(worker_id);
+    message.mutable_worker_exited()->set_incarnation(1);
     send_message(worker_id, message);
   }
 
@@ -129,7 +140,10 @@ class SchedulerTest : public testing::Test {
     heartbeat.mutable_heartbeat()->set_disk_limit_bytes(kDiskLimitBytes);
     for (const TimeUs end = now_ + duration_us; now_ < end;) {
       scheduler_->set_time(now_ += Scheduler::kTickIntervalUs, 0);
-      for (const uint64_t worker_id : responsive_worker_ids_) send_message(worker_id, heartbeat);
+      for (const uint64_t worker_id : responsive_worker_ids_) {
+        heartbeat.mutable_heartbeat()->set_lifetime_us(get_lifetime(worker_id));
+        send_message(worker_id, heartbeat);
+      }
       scheduler_->handle_tick();
       std::ranges::copy(take_messages(), std::back_inserter(messages));
     }
@@ -149,12 +163,17 @@ class SchedulerTest : public testing::Test {
   std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.
   std::set<uint64_t> ephemeral_worker_ids_;
   std::map<uint64_t, std::string> allocations_;  // By worker id.
+  std::map<uint64_t, TimeUs> lifetime_ends_;     // By worker id. Only workers with a time limit.
   pb::ClientReply last_client_reply_;
   std::unique_ptr<Scheduler> scheduler_;
   std::vector<std::string> journal_;
   std::map<uint64_t, uint64_t> session_epochs_;
 
  private:
+  TimeUs get_lifetime(uint64_t worker_id) const {
+    return lifetime_ends_.contains(worker_id) ? std::max<TimeUs>(1, lifetime_ends_.at(worker_id) - now_) : 0;
+  }
+
   std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;  // By submit token.
 };
 
