@@ -190,6 +190,27 @@ TEST_P(S3FencingTest, SubmitWaitsForADeletionThatWasSent) {
   EXPECT_EQ(get_value(get_location().read_receipts()).size(), 1);
 }
 
+// SeaweedFS cannot read an object whose completion has raced with its abort, so its backup would fail.
+TEST_P(S3FencingTest, ObjectOfAnAbortedExportOfTheSameJobGetsNoBackup) {
+  lease_us_ = 0;
+  const std::string root_url = url_;
+  for (const uint64_t epoch : {1, 2}) {
+    bool was_published = false;
+    for (int step_index = 0; !was_published; ++step_index) {
+      url_ = fmt::format("{}{}-{}/", root_url, epoch, step_index);
+      ASSERT_TRUE(interrupt_export({.contents = "older"}, step_index, [&] {
+        was_published = !list_names(url_ + "task/").empty();
+        if (!was_published) return;
+        EXPECT_THAT(get_value(get_location().read_receipts()), testing::IsEmpty());
+        EXPECT_OK(export_result({.epoch = epoch, .sequence = 2, .contents = "newer"}));
+      }));
+    }
+    EXPECT_EQ(get_value(storage_->read_object(url_ + "task/out")), "newer");
+    // For another job, it is an occupant like any other.
+    EXPECT_EQ(read_backups(), epoch == 1 ? std::vector<std::string>() : std::vector<std::string>{"older"});
+  }
+}
+
 TEST_P(S3FencingTest, UploadThatVanishesWithoutASuccessorIsAnOutage) {
   use_proxy();
   set_faults(R"([{"action": "error", "pattern": "partNumber", "status": 404, "code": "NoSuchUpload", "count": 1}])");
