@@ -19,7 +19,6 @@ struct Change {
     kReplicaRemoved,       // `worker` no longer has its complete replica of a referenced object that has others.
     kProbeFinished,        // `worker` has received `bytes` from `source`, which is unchecked, in `duration_us`.
     kWorkerChanged,        // Its session, exclusion or drain.
-    kWorkerLost,
   };
 
   Kind kind;

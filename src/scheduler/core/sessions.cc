@@ -328,6 +328,16 @@ void check_cleanup(State& state, WorkerEntry& worker) {
   state.fenced_workers.insert(worker.index);
 }
 
+// The entry of a worker that has left stays, because the journal and the task rows name it by its index.
+void release_session_memory(State& state, WorkerEntry& worker) {
+  std::string().swap(worker.environment);
+  state.awaited_environments.erase(worker.index);
+  worker.replicas.rehash(0);
+  worker.downloads.rehash(0);
+  worker.input_user_counts.rehash(0);
+  worker.storage.read_counts.rehash(0);
+}
+
 }  // namespace
 
 void restore_sessions(State& state) {
@@ -528,13 +538,10 @@ void remove_worker(State& state, WorkerEntry& worker, bool is_drained) {
     record.set_is_drained(is_drained && !worker.leaves_with_replicas);
     record.set_loss_count(record.loss_count() + (is_drained ? 0 : 1));
   });
-  if (!is_drained) {
-    ++state.metrics.lost_worker_count;
-    state.notify_change({Change::kWorkerLost, 0, worker.index});
-  }
+  if (!is_drained) ++state.metrics.lost_worker_count;
   for (const Key key : worker.list_attempts()) lose_attempt(state, worker, key, counts_against_tasks);
   for (const Key key : worker.list_replicas()) forget_replica(state, state.get_job(key), get_index(key), worker);
-  worker.replicas.rehash(0);
+  release_session_memory(state, worker);
   worker.is_silent = false;
   worker.last_heartbeat.set_bytes_stored(0);
   forget_transfer_failures(worker);

@@ -134,7 +134,6 @@ struct WorkerHealth {
   Exclusion exclusion = Exclusion::kNone;
   TimeUs excluded_until = 0;
   TimeUs first_excluded_at = 0;           // For failing transfers, without a success since.
-  TimeUs fault_recurred_at = 0;           // Its latest exclusion for transfers that followed a period without failures.
   uint32_t task_exclusion_count = 0;      // Since its last successful attempt.
   uint32_t download_exclusion_count = 0;  // Since its last download from a peer.
   uint32_t unreachable_count = 0;         // Since a peer last downloaded from it.

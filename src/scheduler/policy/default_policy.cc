@@ -315,6 +315,12 @@ class DefaultPolicy : public Policy {
     }
     for (const Key key : list_sorted_keys(entry.requests)) erase_request(state_, index, key);
     release_destinations(state_, index);
+    if (worker.is_live()) return;
+    // The entry stays for ever, so its empty tables give up their memory.
+    entry.requests.rehash(0);
+    entry.sources.rehash(0);
+    entry.open_sources.clear();
+    entry.waiting_destinations.clear();
   }
 
   void refresh_jobs() {

@@ -2,7 +2,7 @@
 
 With --control, the same directories join again.
 
-Duration: 27 s
+Duration: 40 s
 """
 
 import re
@@ -13,8 +13,8 @@ from scenario import IS_CONTROL, run_scenario, wait_until
 
 CONCURRENT_WORKER_COUNT = 16
 WARMUP_JOIN_COUNT = 32
-MEASURED_JOIN_COUNT = 96
-MAX_BYTES_PER_JOIN = 4000
+MEASURED_JOIN_COUNT = 160
+MAX_BYTES_PER_JOIN = 1500
 
 
 def show_bug(cluster):
@@ -35,7 +35,8 @@ def show_bug(cluster):
 
     # Without these jemalloc options, cached free pages vary by more than the growth.
     cluster.launchers["scheduler"] = ["env", "MALLOC_CONF=dirty_decay_ms:0,muzzy_decay_ms:0,tcache:false"]
-    cluster.start_scheduler()
+    # The dashboard's series take more memory, but only for the last 1,000 workers that have left.
+    cluster.start_scheduler("--http=off")
     indexes = range(WARMUP_JOIN_COUNT + MEASURED_JOIN_COUNT)
     initial_bytes = measure_memory_after_joins(indexes[:WARMUP_JOIN_COUNT])
     growth_bytes = measure_memory_after_joins(indexes[WARMUP_JOIN_COUNT:]) - initial_bytes
