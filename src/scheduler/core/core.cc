@@ -284,6 +284,7 @@ void Core::notify_policy() {
 }
 
 absl::btree_set<JobId> Core::finish_turn() {
+  cancel_suspended_downloads(state_);
   aborted_tasks_.fail_tasks(state_);
   if (!state_.worklists.undecided_tasks.empty()) {
     notify_policy();

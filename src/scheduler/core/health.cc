@@ -74,7 +74,7 @@ void exclude_source(State& state, WorkerEntry& worker) {
   unlist_replicas(state, worker);
 }
 
-// Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
+// The worker's running attempts go on, and it still serves its replicas.
 void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source) {
   WorkerHealth& health = worker.health;
   exclude_worker(
@@ -85,8 +85,7 @@ void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& sour
     ++period.suspension_count;
     period.suspended_at = state.now;
   }
-  for (const Key key : worker.list_downloads())
-    delete_replica(state, state.get_job(key), get_index(key), worker, DeleteReason::kIncomplete);
+  state.worklists.suspended_receivers.insert(worker.index);
 }
 
 bool has_irreplaceable_replica(const State& state, const WorkerEntry& worker) {
@@ -205,6 +204,15 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
   if (source.health.last_served_at > period.first_at && destination.health.last_received_at > period.first_at) return;
   if (should_suspect_receiver(state, destination, source, cause)) return exclude_receiver(state, destination, source);
   exclude_source(state, source);
+}
+
+void cancel_suspended_downloads(State& state) {
+  for (const WorkerIndex index : std::exchange(state.worklists.suspended_receivers, {})) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (worker.health.exclusion != Exclusion::kFailingDownloads) continue;
+    for (const Key key : worker.list_downloads())
+      delete_replica(state, state.get_job(key), get_index(key), worker, DeleteReason::kIncomplete);
+  }
 }
 
 void record_transfer_progress(State& state, WorkerEntry& destination, WorkerEntry& source) {

@@ -25,6 +25,9 @@ bool is_unreachable_replica_awaited(const WorkerEntry& worker, const Job& job, O
 void record_disk_error(State& state, WorkerEntry& worker, TimeUs started_at);
 // May exclude either worker.
 void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source, pb::FetchFailed::Cause cause);
+// Cancels the downloads of the receivers that this turn has excluded. Call after its last report, which may complete
+// one.
+void cancel_suspended_downloads(State& state);
 // For a download that advanced and then stalled, as on a congested link.
 void record_transfer_progress(State& state, WorkerEntry& destination, WorkerEntry& source);
 void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry& source);

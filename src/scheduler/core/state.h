@@ -39,6 +39,7 @@ struct Worklists {
   absl::btree_set<Key> deferred_attempts;     // Those with a deferred_report.
   absl::btree_set<JobId> changed_jobs;        // May have ended.
   absl::btree_set<JobId> changed_totals;
+  absl::btree_set<WorkerIndex> suspended_receivers;  // Their downloads have yet to be cancelled.
 };
 
 struct AdmissionState {

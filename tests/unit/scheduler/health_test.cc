@@ -161,6 +161,45 @@ TEST_P(TransferFailureTest, ProgressExcusesStallsButNotCorruption) {
   EXPECT_EQ(fail_downloads(20 * kLeaseUs), GetParam() == pb::FetchFailed::CAUSE_CORRUPT);
 }
 
+using ReceiverSuspensionTest = SchedulerTest;
+
+// Both outputs need a second copy. The download of `x` keeps arriving corrupt, and that of `y` ends in the turn in
+// which the receiver is suspended for that.
+TEST_F(ReceiverSuspensionTest, KeepsACopyThatIsReportedInTheSameTurn) {
+  responsive_worker_ids_ = {kReceiverId, kHolderId};
+  connect_worker(kHolderId, 2);
+  connect_worker(kReceiverId);
+  submit_job(compile_json_lines(R"({"name":"make","command":"true","cpus":2,"rerun":"never","outputs":["x","y","z"]}
+{"name":"read","command":"true","inputs":["make/x","make/y","make/z"]})")
+                 .value()
+                 .graph);
+  advance_time(3 * kSecond);
+  send_attempt_succeeded(kHolderId, {1, 0, 1}, {1000, 1000, 1000});
+  std::map<ObjectIndex, pb::Fetch> fetches;
+  pb::ClientRequest request;
+  request.mutable_workers();
+  pb::WorkerMessage message;
+  while (scheduler_->answer_query(request).workers(1).state() != "suspended") {
+    ASSERT_LT(now_, 3 * kLeaseUs);
+    for (const pb::SchedulerMessage& order : advance_time(kSecond)) {
+      if (order.has_fetch()) fetches[order.fetch().id().object()] = order.fetch();
+    }
+    pb::FetchFailed& failure = *message.mutable_fetch_failed();
+    *failure.mutable_id() = fetches.at(0).id();
+    failure.set_fetch_id(fetches.at(0).fetch_id());
+    failure.set_source_worker_id(kHolderId);
+    failure.set_cause(pb::FetchFailed::CAUSE_CORRUPT);
+    send_message(kReceiverId, message);
+  }
+  *message.mutable_fetch_finished()->mutable_id() = fetches.at(1).id();
+  message.mutable_fetch_finished()->set_fetch_id(fetches.at(1).fetch_id());
+  send_message(kReceiverId, message);
+  std::vector<ObjectIndex> deleted_objects;
+  for (const pb::SchedulerMessage& order : take_messages())
+    std::ranges::copy(order.delete_replicas().objects(), std::back_inserter(deleted_objects));
+  EXPECT_THAT(deleted_objects, testing::ElementsAre(0, 2));
+}
+
 TEST(HealthTest, SourceThatServesAnotherPeerIsNotQuarantined) {
   State state;
   for (WorkerIndex index = 0; index < 3; ++index) {
