@@ -110,7 +110,11 @@ Booking get_due_booking(const Job& job, ObjectIndex object) {
     return Booking::kNone;
   if (job.is_stored_durably(object)) return Booking::kNone;  // Its replicas yield their space to anything else.
   if (!entry.holders.empty()) return Booking::kStored;
-  return job.is_upload(job.graph->get_producer(object)) ? Booking::kAwaitedUpload : Booking::kNone;
+  const TaskIndex producer = job.graph->get_producer(object);
+  if (job.is_upload(producer)) return Booking::kAwaitedUpload;
+  // A lost output that is not saved yet keeps its space, because it returns or its task runs again.
+  return job.is_never_output(object) && job.get_row(producer).state == TaskState::kSaving ? Booking::kStored
+                                                                                          : Booking::kNone;
 }
 
 void add_object(Job& job, ObjectIndex object, int sign) {

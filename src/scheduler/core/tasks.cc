@@ -81,6 +81,9 @@ void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std
   });
   count_task(job, task, 1);
   book_task(state, job, task, 1);
+  if (!job.can_rerun(task) && (previous.state == TaskState::kSaving) != (row.state == TaskState::kSaving)) {
+    for (const ObjectIndex output : job.get_outputs(task)) book_object(state, job, output);
+  }
   if (is_open(previous.state) != is_open(row.state)) {
     for (const ObjectIndex input : job.graph->get_inputs(task)) change_reference(state, job, input, is_open(row.state));
     change_open_count(state, job, task, is_open(row.state));

@@ -60,5 +60,31 @@ TEST(SecondCopyTest, InputFileGetsCopyOnSecondMachineThatIsOverHalfFull) {
                                    {80 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}}});
 }
 
+// The holder loses its disk before the output of `acquire` has a second copy. While that output is awaited, the tasks
+// `sample` must not take the space of its repetition, because their outputs stay until `merge` has run.
+TEST(SecondCopyTest, AwaitedOutputKeepsItsSpace) {
+  std::string text =
+      R"({"name":"acquire","rerun":"never","outputs":["a"],"disk":60000000,"command":["task","acquire","a:60000000"]}
+{"name":"reduce","rerun":"never","inputs":["acquire/a"],"outputs":["a"],"disk":1000,"command":["task","reduce","a:1000"]}
+)";
+  std::string inputs = R"("reduce/a")";
+  for (int index = 0; index < 4; ++index) {
+    text += fmt::format(R"({{"name":"sample{0}","rerun":"never","outputs":["a"],"disk":20000000,)"
+                        R"("command":["task","sample{0}","a:20000000"]}})",
+                        index) +
+            "\n";
+    inputs += fmt::format(R"(,"sample{}/a")", index);
+  }
+  text += fmt::format(R"({{"name":"merge","inputs":[{}],"disk":1000,"command":["task","merge"]}})", inputs);
+  JobScenario job = compile_job(text, kSecond);
+  job.may_exceed_disks = job.has_minimal_disks = true;
+  const WorkerSettings worker = {.disk_limit_bytes = 100'000'000, .link_bytes_per_second = 5e6};
+  for (const uint32_t holder : {0, 1}) {
+    expect_finished_jobs({.workers = {worker, worker},
+                          .jobs = {job},
+                          .faults = {{6 * kSecond, FaultKind::kEmptyDisk, holder, kSecond}}});
+  }
+}
+
 }  // namespace
 }  // namespace handoff::simulation
