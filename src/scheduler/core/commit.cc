@@ -275,8 +275,9 @@ bool is_saved(State& state, const Job& job, ObjectIndex output) {
   if (job.is_absent(output)) return true;
   if (job.can_rerun(job.graph->get_producer(output)))
     return entry.reference_count == 0 || entry.durable_count > 0 || job.is_stored_durably(output);
-  // No rerun replaces a lost output that only a takeover would read, so its task must not wait for it.
+  // No rerun replaces a lost output whose consumers have failed, so its task must not wait for it.
   const bool is_lost = !job.has_copy(output) && entry.silent_count == 0 && !state.is_in_grace_period();
+  if (is_lost && job.is_never_output(output) && entry.reference_count == 0) return true;
   if (job.uploads.unavailable.contains(output) ||
       (!entry.is_needed() && (is_lost || !requires_protection(job, output))))
     return true;

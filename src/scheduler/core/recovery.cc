@@ -44,7 +44,7 @@ void fail_committed_consumers(State& state, Job& job, ObjectIndex object) {
 bool is_lost_before_save(const Job& job, ObjectIndex object) {
   const TaskIndex producer = job.graph->get_producer(object);
   return job.get_row(producer).state == TaskState::kSaving && !job.is_upload(producer) && !job.has_copy(object) &&
-         job.objects[object].is_needed();
+         job.objects[object].reference_count > 0;
 }
 
 void recover_object(State& state, Job& job, ObjectIndex object) {

@@ -55,5 +55,25 @@ TEST(FinalCommitTest, DefaultPolicyCopiesTheOutputsOfAnAncestor) {
   EXPECT_EQ(status.rerun_count(), 0);
 }
 
+// The output of `acquire` is lost before its second copy. By then its only consumer has failed with `bad`, and `slow`
+// keeps the job running beyond --missing-input-timeout.
+TEST(FinalCommitTest, TaskIsNotRepeatedForAConsumerThatHasFailed) {
+  const std::string text =
+      R"({"name":"acquire","outputs":["o"],"rerun":"never","resources":{"first":1},"command":["task","acquire","o:100000000"]}
+{"name":"bad","outputs":["o"],"retries":0,"resources":{"second":1},"command":["task","bad","--fail-attempts","1","o:1"]}
+{"name":"slow","outputs":["o"],"resources":{"second":1},"command":["task","slow","--sleep-ms","100000","o:1"]}
+{"name":"read","inputs":["acquire/o","bad/o","slow/o"],"command":["task","read"]})";
+  const SimulationResult result =
+      run_simulation({.workers = {{.link_bytes_per_second = 5e6, .resource_counts = {{"first", 1}}},
+                                  {.cpus = 2, .resource_counts = {{"second", 2}}}},
+                      .jobs = {{.graph = compile_json_lines(text).value().graph, .submit_time = kSecond}},
+                      .faults = {{10 * kSecond, FaultKind::kEmptyDisk, 0, kSecond}},
+                      .invariant_check_period = 1,
+                      .deadline = 5000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "failed");
+  EXPECT_EQ(result.job_statuses.at(0).attempt_count(), 3);
+}
+
 }  // namespace
 }  // namespace handoff::simulation
