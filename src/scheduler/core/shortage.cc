@@ -216,10 +216,8 @@ bool has_other_blocked_holder(const State& state, std::span<Job* const> waiting_
 
 // Whether every job that holds space waits for more, and no collector can free any.
 bool is_deadlocked(const State& state, std::span<Job* const> waiting_jobs) {
-  // An attempt of unknown size reserves all of a small disk until it ends, although its job books nothing for it.
-  const auto is_reserved = [&](WorkerIndex index) {
-    return state.get_worker(index).has_small_disk && state.get_worker(index).guessed_attempt_count > 0;
-  };
+  // An attempt without an estimate reserves space until it ends, although its job books nothing for it.
+  const auto is_reserved = [&](WorkerIndex index) { return state.get_worker(index).guessed_attempt_count > 0; };
   if (std::ranges::any_of(state.live_workers, is_reserved)) return false;
   return std::ranges::all_of(state.live_jobs | std::views::values, [&](Job* job) {
     return job->collectable_results.empty() && !awaits_storage(*job) &&

@@ -142,24 +142,11 @@ bool are_running_jobs_small(const State& state) {
   return bytes <= state.admission.largest_disk_bytes / 100;
 }
 
-// Whether a worker will have the space for a copy of `object` once its attempts have ended. The reservation of an
-// attempt without an estimate can take a whole disk, although its job has booked nothing.
-bool has_copy_space_after_attempts(const State& state, const Job& job, ObjectIndex object) {
-  return std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
-    const WorkerEntry& worker = state.get_worker(index);
-    uint64_t free_bytes = worker.get_free_bytes();
-    if (free_bytes >= job.get_size(object) || worker.replicas.contains(job.get_key(object))) return false;
-    for (const auto& [key, attempt] : worker.attempts) free_bytes += attempt.reserved_bytes;
-    return free_bytes >= job.get_size(object);
-  });
-}
-
 // Whether the job has a free slot, and lacks space that no running job is going to release.
 bool is_blocked_beside_running_jobs(State& state, Job& job) {
   if (!waits_for_space(state, job)) return false;
   const TaskIndex front = get_front_task(job);
-  if (const std::optional<ObjectIndex> output = find_blocked_output(state, job))
-    return are_running_jobs_small(state) && !has_copy_space_after_attempts(state, job, *output);
+  if (!job.tasks[front].is_ready) return are_running_jobs_small(state);
   const auto has_slot = [&](WorkerIndex index) { return can_run_on(state, job, front, state.get_worker(index)); };
   if (!is_front_admitted(state, job))
     return job.booking.held_bytes > 0 && are_running_jobs_small(state) &&

@@ -48,6 +48,19 @@ TEST(WholeDiskReservationTest, UploadOfAnotherJobWaitsForLongTask) {
   EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
 }
 
+// The task `long` has no estimate and reserves a quarter of the disk, without which `large` fits.
+TEST(GuessedReservationTest, TaskOfAnotherJobWaitsForLongTask) {
+  const SimulationResult result =
+      run_simulation({.workers = {{.cpus = 2, .disk_limit_bytes = 100 * kMegabyte}},
+                      .jobs = {make_job(R"({"name":"long","command":["task","long","--sleep-ms","100000"]})", kSecond),
+                               make_job(R"({"name":"small","outputs":["o"],"command":["task","small","o:20000000"]}
+{"name":"large","inputs":["small/o"],"outputs":["o"],"command":["task","large","--sleep-ms","1000","o:60000000"]})",
+                                        5 * kSecond)},
+                      .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
+}
+
 constexpr const char* kFittingJob =
     R"({"name":"t","outputs":["o"],"disk":12000000,"command":["task","t","o:12000000"]})";
 
