@@ -139,6 +139,7 @@ describes the present.
 |---|---|
 | [simulator](simulator.md) | The simulator's design |
 | [simulator-bugs](simulator-bugs.md) | The bugs that it found |
+| [release-seeds](release-seeds.md) | The seeds of release 0.6.0, and what they found |
 | [planted-bugs](planted-bugs.md) | Whether it finds bugs that were added on purpose |
 | [history-checker](history-checker.md) | Checking the promises against recorded histories |
 | [bucket-history](bucket-history.md) | Checking storage against recorded histories, and the uploads that it found left behind |

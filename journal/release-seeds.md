@@ -1,0 +1,24 @@
+# The simulator's seeds for release 0.6.0
+
+## Failing seeds
+
+About 175,000 new seeds ran while these were fixed. Each scenario test failed without its fix.
+
+| `faults --seed` | Cause | Outcome |
+|---|---|---|
+| `10807497 --hold --minimal-disks` | A hang. The outputs of a `never` task were lost before their second copy. While they were awaited nothing was booked for them, so later tasks took the space of the repetition | Such outputs stay booked. `SecondCopyTest.AwaitedOutputKeepsItsSpace` |
+| `20003555` | A `never` task ran again for a lost output whose only consumer had failed. A hold for reruns counted as a need | Only an open consumer or the collector counts. `FinalCommitTest.TaskIsNotRepeatedForAConsumerThatHasFailed` |
+| `21600784 --speculate` | A task failed for the space that another job's attempt without an estimate had reserved | [One rule](bug-reservation-fails-upload.md) for all disks. `GuessedReservationTest` |
+| `10609778 --minimal-disks` | The suspension of a receiver cancelled the download of a second copy whose completion was reported later in the same turn. Nothing relied on that copy yet | The downloads are cancelled at the end of the turn. `ReceiverSuspensionTest`, on the scheduler alone, because it needs an exact order within one turn |
+| `10107152 --store` | The checker was wrong, see below | `CheckerSeedsTest.JobSpillsResultsThatFillTheDisksBeforeItsCollectorStarts` |
+| `10808293 --hold --minimal-disks`, `20401456 --hold` | Without a store, a job that fits fails beside one that keeps `never` outputs. This was known only with the hostile policy | Open: `simulated_jobs_that_fit_block_each_other` |
+| `10808368 --hold --minimal-disks` | The same, but both jobs keep such outputs, so both wait | Open: `simulated_jobs_that_fit_wait_for_each_other` |
+
+In the last three, the disks are full of outputs that cannot be recomputed. Only a refusal to admit a second such job beside the first would prevent that, and it
+would serialize most jobs. It was not tried.
+
+## The changed check
+
+`check_store_order` forbids a spill on a stable fleet with enough disk. A scenario sizes the disks for a job whose results are collected. In seed 10107152 the collector
+started late, and the disks were 90% full, mostly of results, so the spill was right. The disks now do not count as enough while the job's collector has yet to start and its saved results
+alone take over half of all disks. That accepts histories which the check used to reject.
