@@ -44,6 +44,8 @@ void propagate_staleness(State& state, Job& job, TaskIndex origin) {
 
 // Handles a consumer that has read, or is reading, the old bytes of `input`.
 void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex input, bool keeps_commit) {
+  // This comes first, because no record changes a task with two attempts except to drop one.
+  if (job.get_row(consumer).state == TaskState::kAssigned) revoke_all_attempts(state, job, consumer);
   TaskRow row = job.get_row(consumer);
   if (row.state == TaskState::kSaving && !keeps_commit) return discard_unsaved_outputs(state, job, consumer);
   if (row.has_committed() && !keeps_commit && !row.is_stale) {
@@ -60,7 +62,6 @@ void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex 
     }
     propagate_staleness(state, job, consumer);
   }
-  if (row.state == TaskState::kAssigned) revoke_all_attempts(state, job, consumer);
 }
 
 // How a report differs from the task's last commit.
