@@ -11,6 +11,7 @@ About 175,000 new seeds ran while these were fixed. Each scenario test failed wi
 | `21600784 --speculate` | A task failed for the space that another job's attempt without an estimate had reserved | [One rule](bug-reservation-fails-upload.md) for all disks. `GuessedReservationTest` |
 | `10609778 --minimal-disks` | The suspension of a receiver cancelled the download of a second copy whose completion was reported later in the same turn. Nothing relied on that copy yet | The downloads are cancelled at the end of the turn. `ReceiverSuspensionTest`, on the scheduler alone, because it needs an exact order within one turn |
 | `32301885 --speculate --policy hostile --hold` | A rollback marked a rerun as stale, and dropped its backup attempt in the next record. That is harmless, but the checker allows no other change to a task with two attempts | The drop comes first. `CheckerSeedsTest.RollbackReachesARerunThatHasABackupAttempt` |
+| `31002654 --unreachable-worker` | A restart took every output for lost before any worker had reported. So a `never` task whose consumers had failed was done with one copy. The fix of 20003555 had widened that from outputs that only a takeover reads | Such a task waits for the reports. `FinalCommitTest.RestartDoesNotTakeAnUnreportedOutputForLost` |
 | `10107152 --store` | The checker was wrong, see below | `CheckerSeedsTest.JobSpillsResultsThatFillTheDisksBeforeItsCollectorStarts` |
 | `10808293 --hold --minimal-disks`, `20401456 --hold` | Without a store, a job that fits fails beside one that keeps `never` outputs. This was known only with the hostile policy | Open: `simulated_jobs_that_fit_block_each_other` |
 | `10808368 --hold --minimal-disks` | The same, but both jobs keep such outputs, so both wait | Open: `simulated_jobs_that_fit_wait_for_each_other` |

@@ -117,7 +117,8 @@ void activate_job(State& state, Job& job) {
     if (job.lacks_check_receipt(task)) state.storage.unexported_tasks.insert(job.get_key(task));
     if (job.get_row(task).state != TaskState::kSaving) continue;
     state.saving_tasks.insert(job.get_key(task));
-    finish_saving(state, job, task);
+    // After a restart, the grace period has yet to begin, so the outputs of rerun=never would count as lost.
+    if (job.can_rerun(task) || job.is_upload(task)) finish_saving(state, job, task);
   }
 }
 

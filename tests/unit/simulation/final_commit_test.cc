@@ -75,5 +75,21 @@ TEST(FinalCommitTest, TaskIsNotRepeatedForAConsumerThatHasFailed) {
   EXPECT_EQ(result.job_statuses.at(0).attempt_count(), 3);
 }
 
+// The scheduler restarts during the second copy, which takes 20 s. Only a takeover would read that output.
+TEST(FinalCommitTest, RestartDoesNotTakeAnUnreportedOutputForLost) {
+  const std::string text = R"({"hold_on_failure":"1m"}
+{"name":"acquire","outputs":["o"],"rerun":"never","command":["task","acquire","o:100000000"]}
+{"name":"bad","outputs":["o"],"retries":0,"command":["task","bad","--fail-attempts","1","o:1"]}
+{"name":"read","inputs":["acquire/o","bad/o"],"outputs":["o"],"command":["task","read","o:1"]}
+{"name":"slow","outputs":["o"],"command":["task","slow","--sleep-ms","100000","o:1"]}
+{"name":"last","inputs":["slow/o"],"optional_inputs":["read/o"],"command":["task","last"]})";
+  const SimulationResult result =
+      run_simulation({.workers = std::vector<WorkerSettings>(2, {.cpus = 3, .link_bytes_per_second = 5e6}),
+                      .jobs = {{.graph = compile_json_lines(text).value().graph, .submit_time = kSecond}},
+                      .faults = {{10 * kSecond, FaultKind::kSchedulerCrash, 0, kSecond}},
+                      .deadline = 5000 * kSecond});
+  EXPECT_EQ(result.violation, "");
+}
+
 }  // namespace
 }  // namespace handoff::simulation
