@@ -1,5 +1,6 @@
 """An exported result is a replica: it frees the workers' disks, and a loss downloads it."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -120,7 +121,8 @@ def test_cancelled_export_restores_the_marker_of_its_unknown_upload(
     cluster.run("cancel", job_id)
     wait_until(lambda: marker in bucket.list_keys(), "the marker is back", timeout=10)
     bucket.proxy.faults = []
-    wait_until(bucket.list_incomplete_uploads)
+    # A poll could miss the upload, which the worker may abort as soon as the held request has created it.
+    wait_until(lambda: any(re.match(r"DELETE .*/t/x\?uploadId=", request) for request in bucket.proxy.requests))
     wait_until(lambda: not bucket.list_incomplete_uploads(), "the upload is aborted", timeout=30)
 
 
