@@ -169,6 +169,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | Entry | Subject |
 |---|---|
 | [bug-abandoned-history-wins-restart](bug-abandoned-history-wins-restart.md) | The directory of a member that a recovery had abandoned won a restart of all three |
+| [bug-acknowledged-output-is-hashed-again](bug-acknowledged-output-is-hashed-again.md) | An output whose sync ended before its commit was acknowledged was read twice |
 | [bug-access-create-replaces-link](bug-access-create-replaces-link.md) | `access create` replaced a symbolic link |
 | [bug-all-files-input](bug-all-files-input.md) | `files/*` was sorted by name, and could match nothing |
 | [bug-assignment-hides-use-of-column](bug-assignment-hides-use-of-column.md) | Text that looked like an assignment hid the use of a column |

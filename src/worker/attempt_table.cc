@@ -73,7 +73,7 @@ void AttemptTable::handle_attempt_ack(const pb::AttemptAck& ack) {
   Attempt* attempt = find_attempt(ack.id());
   if (attempt == nullptr) return;
   if (ack.is_committed() && attempt->report.is_syncing()) {
-    for (const ObjectId& id : attempt->stored_outputs) replicas_.handle_sync_request(id);
+    for (const ObjectId& id : attempt->stored_outputs) replicas_.report_when_synced(id);
   } else if (ack.is_committed()) {
     for (const ObjectId& id : attempt->lost_outputs) replicas_.report_loss(id);
   }

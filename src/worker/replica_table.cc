@@ -195,6 +195,14 @@ void ReplicaTable::handle_sync_request(const ObjectId& id) {
   context_.effects.emplace_back(SyncReplica{id, /*is_durable=*/true});
 }
 
+void ReplicaTable::report_when_synced(const ObjectId& id) {
+  Replica* replica = find_value(replicas_, id);
+  if (replica == nullptr) return report_loss(id);
+  replica->owes_sync_report = true;
+  if (replica->is_cache) return require_durability(id, *replica);
+  if (replica->state == State::kComplete) send_owed_reports(id, *replica);
+}
+
 void ReplicaTable::require_durability(const ObjectId& id, Replica& replica) {
   if (replica.state != State::kComplete) {
     replica.is_cache = false;

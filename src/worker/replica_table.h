@@ -40,7 +40,10 @@ class ReplicaTable {
   void report_loss(const ObjectId& id);
 
   void handle_fetch(const pb::Fetch& fetch);
+  // Reports ReplicaSynced once the replica is durable and has been verified again.
   void handle_sync_request(const ObjectId& id);
+  // Likewise for an output that has just been hashed, which needs no verification.
+  void report_when_synced(const ObjectId& id);
   void verify_replica(const ObjectId& id);
   void handle_event(const DownloadProgressed& event);
   void handle_event(const DownloadVerified& event);

@@ -24,6 +24,20 @@ TEST_F(AttemptTest, DeletesOutputsUnlessCommitted) {
   EXPECT_EQ(send_message("attempt_ack { id { job: 1 task: 2 attempt: 1 } }"), Lines{"DeleteReplicas 102"});
 }
 
+TEST_F(AttemptTest, ReportsSyncOfOutputWithoutVerifyingItAgain) {
+  for (const SandboxId sandbox : {1, 2}) {
+    start_task(sandbox);
+    post_exit(sandbox, pb::OUTCOME_SUCCEEDED);
+    post_event(OutputsStored{sandbox, {ObjectContent{10}}, /*is_syncing=*/true});
+  }
+  // The sync of the first output ends before the acknowledgement, and that of the second after it.
+  EXPECT_EQ(post_event(ReplicaSynced{{1, 101, 1}}), Lines{});
+  EXPECT_EQ(send_message("attempt_ack { id { job: 1 task: 1 attempt: 1 } is_committed: true }"),
+            Lines{"replica_synced"});
+  EXPECT_EQ(send_message("attempt_ack { id { job: 1 task: 2 attempt: 1 } is_committed: true }"), Lines{});
+  EXPECT_EQ(post_event(ReplicaSynced{{1, 102, 1}}), Lines{"replica_synced"});
+}
+
 TEST_F(AttemptTest, ReportsLostOutputOnlyAfterCommit) {
   start_task(1);
   finish_task(1);
