@@ -52,6 +52,14 @@ void PromiseChecker::check_protection(JobHistory& job, TaskIndex task) {
       continue;
     const std::vector<uint32_t> holders =
         replicas_.list_durable_holders(job.journaled.id, output, job.get_content(output));
+    // No task can read a lost output whose consumers have failed without a commit, so its task is not repeated for it.
+    const auto has_failed = [&](TaskIndex consumer) {
+      const TaskRow& row = job.journaled.tasks[consumer];
+      return row.state == TaskState::kFailed && row.committed_attempt == 0;
+    };
+    if (holders.empty() && job.is_never_output(output) && !job.is_needed(output) &&
+        std::ranges::all_of(job.graph.get_consumers(output), has_failed))
+      continue;
     // An input file waits only for a copy that can be made at once.
     const auto is_certain_peer = [&](uint32_t worker) {
       return first_lease_times_[worker].value_or(first_event_time_) < first_event_time_;
