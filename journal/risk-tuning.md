@@ -125,6 +125,8 @@ Seeds 301 to 303 alternated with 0.5.0 on 32 cores, which the five nights shared
 
 ## The rules and constants of 0.6.0
 
+While [space is scarce](final-tuning.md#copies-filled-the-disks-after-a-mass-loss), fewer copies are made and kept than below.
+
 The core [protects](../docs/scheduler-core.md#protected-objects) input files and outputs with `rerun = "never"`. The policy makes any other copy when it
 lowers the expected loss by more than its price: the time for which it takes a link, and up to 13 times that in a job whose links are the limit. It adds one at a time, up to six. `policy/copy_choice.cc` has the rule,
 `model/risk_model.cc` the probabilities, and `policy/replication.cc` decides when to apply the rule again.

@@ -31,6 +31,8 @@ class CoreView {
     const auto entry = state_.losses.interruptions.find(task);
     return entry == state_.losses.interruptions.end() ? 0 : entry->second.max_run_time_us;
   }
+  // The disk space that admission has booked for the present objects and attempts of all jobs.
+  int64_t get_held_bytes() const { return state_.admission.held_bytes; }
   // Positive during the grace period after a restart.
   uint32_t get_awaited_worker_count() const { return state_.awaited_worker_count; }
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kMinRunSeconds = 1e-3;
 // A path takes longer than the sum of its mean run times, because it waits and because its longest branch counts.
-constexpr double kPathMargin = 4;
+constexpr double kPathMargin = 3;
 
 }  // namespace
 

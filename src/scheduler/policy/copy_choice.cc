@@ -50,15 +50,21 @@ double estimate_recompute_seconds(const PolicyState& state, const JobState& job,
   return own_seconds + std::min(sum_seconds, std::max(max_seconds, total_seconds));
 }
 
+// Returns the number of copies that are worth the last free space of a disk, for outputs with that OutputRisk::value.
+uint8_t count_kept_copies(const PolicyState& state, double value) {
+  // The loss of the workers with the earlier copies must cost this many times more than a further one.
+  constexpr double kMinKeptValue = 500;
+  uint8_t count = 1;
+  for (; value > kMinKeptValue && count < kMaxCopyCount; ++count) value *= state.risk.get_burst_share();
+  return count;
+}
+
 // Updates what the risk of the task's outputs derives from `copy_seconds`, the price of one copy of each needed one.
 void set_value(const PolicyState& state, OutputRisk& risk, double copy_seconds) {
-  // A copy is worth scarce disk space if the loss of the worker with the first copy would cost this many times more.
-  // The more often workers are lost, the less it need cost.
-  constexpr double kMinKeptValue = 500;
   risk.value = static_cast<float>(risk.recompute_seconds / copy_seconds);
-  double value = risk.value * state.risk.get_rate_over_prior();
-  for (risk.kept_copy_count = 1; value > kMinKeptValue && risk.kept_copy_count < kMaxCopyCount; ++risk.kept_copy_count)
-    value *= state.risk.get_burst_share();
+  // Frequent losses raise the value, unless space is scarce.
+  risk.kept_copy_counts = {count_kept_copies(state, risk.value * state.risk.get_rate_over_prior()),
+                           count_kept_copies(state, risk.value)};
 }
 
 // Whether the output of `task` needs a second copy whatever the rates say.
@@ -192,9 +198,12 @@ class CopyChooser {
     const double share = (static_cast<double>(state_.core.estimate_free_bytes(worker)) -
                           static_cast<double>(job_.job.get_size(output.object))) /
                          static_cast<double>(std::max<uint64_t>(worker.capacity_bytes, 1));
-    const bool is_kept =
-        output.holders.size() < job_.risks[task_].kept_copy_count || job_.job.is_pending_result(output.object);
-    return share >= (is_kept ? kMinKeptShare : kMinShare) ? share : 0;
+    return share >= (is_next_copy_kept(output) ? kMinKeptShare : kMinShare) ? share : 0;
+  }
+
+  bool is_next_copy_kept(const Output& output) const {
+    return output.holders.size() < state_.get_kept_copy_count(job_, output.object) ||
+           job_.job.is_pending_result(output.object);
   }
 
   // The consumer's home comes first, because the object must go there anyway. The others follow from `seed`.
@@ -303,7 +312,8 @@ class CopyChooser {
     if (is_required) stake = std::max(stake, kRequiredGainFactor * price_seconds / rate);
     Target target = {kNone, stake * rate, price_seconds};
     if (target.gain_seconds >= price_seconds) {
-      target = choose_target(output, rate, stake, price_seconds);
+      if (is_required || !state_.is_space_scarce() || is_next_copy_kept(output))
+        target = choose_target(output, rate, stake, price_seconds);
       if (target.worker == kNone) {
         choice_.should_retry = true;
         return;

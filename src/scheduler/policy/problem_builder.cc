@@ -87,9 +87,13 @@ class ProblemBuilder {
         worker_indexes_(state.workers.size(), kNoIndex),
         link_rate_(state.cluster.get_typical_link_rate()) {
     constexpr size_t kMaxWorkerCount = 256;
-    // A problem that holds only part of a group's workers cannot see what its moves cost the others.
-    int64_t row_count = 40 * static_cast<int64_t>(state_.core.get_options().work_budget);
-    const auto max_worker_rows = row_count / 16;
+    // A problem that holds only part of a group's workers cannot see what its moves cost the others. But with a lower
+    // mean run time, many tasks end while a large one is solved. See journal/final-tuning.md.
+    constexpr double kShortTaskSeconds = 0.05;
+    const bool has_short_tasks = job_.open_cpu_seconds < kShortTaskSeconds * core_job_.counts.open_task_count;
+    const auto work_budget = static_cast<int64_t>(state_.core.get_options().work_budget);
+    int64_t row_count = (has_short_tasks ? 10 : 40) * work_budget;
+    const int64_t max_worker_rows = 5 * work_budget / 2;
     for (const WorkerIndex worker : rank_workers(state_, job_)) {
       if (row_count < max_worker_rows / 2 || keys_.workers.size() == kMaxWorkerCount) break;
       if (worker_indexes_[worker] == kNoIndex) row_count -= add_worker(worker, max_worker_rows);

@@ -44,7 +44,7 @@ void preload_uses(const PolicyState& state, std::span<const Key> keys) {
       uses,
       [](const Use& use) {
         if (!use.consumers.empty()) preload_value(use.consumers.front());
-        preload_value(use.job->risks[use.job->job.graph->get_producer(use.object)].kept_copy_count);
+        preload_value(use.job->risks[use.job->job.graph->get_producer(use.object)].kept_copy_counts);
       },
       [](const Use& use) {
         for (const TaskIndex task : use.consumers | std::views::take(kMaxConsumerCount))
@@ -54,9 +54,10 @@ void preload_uses(const PolicyState& state, std::span<const Key> keys) {
 
 // Whether `object` needs all of its complete replicas. Its loss would reopen earlier tasks, which then run one at a
 // time because later outputs fill the disks. The core still drops such a copy if no task can start otherwise.
-bool is_needed_copy(const JobState& job, ObjectIndex object) {
+bool is_needed_copy(const PolicyState& state, const JobState& job, ObjectIndex object) {
   const Object& entry = job.job.objects[object];
-  return entry.reference_count > 0 && entry.present_count > 1 && entry.present_count <= job.get_kept_copy_count(object);
+  return entry.reference_count > 0 && entry.present_count > 1 &&
+         entry.present_count <= state.get_kept_copy_count(job, object);
 }
 
 // Jobs that each write over half of the disks take turns. Otherwise each would open a group and leave it half done.
@@ -168,7 +169,7 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   for (size_t index = 0; index < keys.size(); ++index) {
     if (index % kPreloadBatchSize == 0) preload_uses(state, std::span(keys).subspan(index));
     const Key key = keys[index];
-    if (is_needed_copy(state.get_job(key), get_index(key)) && worker.has_present_replica(key)) continue;
+    if (is_needed_copy(state, state.get_job(key), get_index(key)) && worker.has_present_replica(key)) continue;
     if (const Job& owner = state.get_job(key).job; owner.objects[get_index(key)].reference_count == 0) {
       const std::optional<EvictionCost> cost = state.core.get_eviction_cost(key, worker);
       if (cost > EvictionCost::kNone) {

@@ -88,8 +88,9 @@ struct OutputRisk {
   float value = 0;              // That time over the time of one copy of each needed output.
   float committed_seconds = 0;  // After JobState::started_at.
   float due_hazard = 0;         // The cumulative hazard at which the outputs are reviewed again.
-  uint8_t kept_copy_count = 1;  // So many copies of each output are worth scarce disk space.
-  bool is_queued = false;       // For a review.
+  // So many copies of each output are worth the last free space of a disk. The index is PolicyState::is_space_scarce.
+  std::array<uint8_t, 2> kept_copy_counts = {1, 1};
+  bool is_queued = false;  // For a review.
   bool has_timer = false;
 };
 
@@ -160,9 +161,6 @@ struct JobState {
   // Whether `producer` has left the part that it shared with `task`.
   bool may_follow(TaskIndex task, TaskIndex producer) const {
     return tasks[producer].has_left_part && tasks[task].part != kNone && tasks[producer].part == tasks[task].part;
-  }
-  uint32_t get_kept_copy_count(ObjectIndex object) const {
-    return risks[job.graph->get_producer(object)].kept_copy_count;
   }
   JobOrder get_order() const { return {negated_priority, reservation, job.assigned_cpus, job.get_id()}; }
 };
@@ -322,6 +320,12 @@ struct PolicyState {
     return open_cpu_seconds / static_cast<double>(std::max<uint64_t>(usable_cpus, 1));
   }
   // Whether a worker has a free slot and no queued task for it.
+  // Whether a second copy of every object would take the fifth of the disks that admission leaves free. Admission does
+  // not count the policy's copies, so they could then leave no space for any task.
+  bool is_space_scarce() const { return static_cast<double>(core.get_held_bytes()) > 0.4 * usable_capacity_bytes; }
+  uint32_t get_kept_copy_count(const JobState& job, ObjectIndex object) const {
+    return job.risks[job.job.graph->get_producer(object)].kept_copy_counts[is_space_scarce() ? 1 : 0];
+  }
   bool has_starving_worker() const { return !idle_workers.empty() && !std::get<0>(*idle_workers.begin()); }
   size_t draw_index(size_t count) { return mix_bits(++random_count) % count; }
   WorkBudget make_budget(WorkBudget::Phase phase) const { return {core.get_metrics(), core.get_options(), phase}; }

@@ -32,7 +32,7 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
   if (worker.replicas.contains(key)) return true;
   const uint64_t bytes = job.job.get_size(get_index(key));
   const double usable_bytes = get_usable_bytes(state, worker) - static_cast<double>(bytes);
-  if (is_prefetch(request.priority) || (request.task == kNone && job.get_kept_copy_count(get_index(key)) == 1 &&
+  if (is_prefetch(request.priority) || (request.task == kNone && state.get_kept_copy_count(job, get_index(key)) == 1 &&
                                         !job.job.is_pending_result(get_index(key)))) {
     // The worker's own tasks may yet need the space of their part.
     const uint32_t part = task == kNone || state.workers[worker.index].queues.empty() ? kNone : job.tasks[task].part;

@@ -162,6 +162,29 @@ TEST(RiskTest, LongTaskWithSpeculateSurvivesTheLossOfItsWorker) {
 }
 
 // The drain has the time for half of the bytes.
+// The remaining CPUs need 198 s. Copies that fill the disks let only one task run at a time for minutes.
+TEST(RiskTest, CopiesLeaveSpaceForTasksAfterHalfOfTheDisksAreLost) {
+  constexpr int kGroupCount = 24;
+  constexpr int kMapCount = 24;
+  constexpr int kReduceCount = 4;
+  std::string text;
+  for (int group = 0; group < kGroupCount; ++group) {
+    for (int map = 0; map < kMapCount; ++map)
+      text += make_task(fmt::format("map-{}-{}", group, map), 2, "", kReduceCount, 10'000'000);
+    for (int reduce = 0; reduce < kReduceCount; ++reduce) {
+      std::string inputs;
+      for (int map = 0; map < kMapCount; ++map) inputs += fmt::format(R"("map-{}-{}/o{}",)", group, map, reduce);
+      inputs.pop_back();
+      text += make_task(fmt::format("reduce-{}-{}", group, reduce), 2, inputs);
+    }
+  }
+  Scenario scenario;
+  scenario.workers.assign(12, {.disk_limit_bytes = 1'000'000'000, .link_bytes_per_second = 1e9});
+  for (uint32_t index = 0; index < scenario.workers.size(); index += 2)
+    scenario.faults.push_back({30 * kSecond, FaultKind::kEmptyDisk, index, 20'000 * kSecond});
+  EXPECT_LT(run_job(text, scenario).job_statuses.at(0).elapsed_seconds(), 330);
+}
+
 TEST(RiskTest, DrainSavesWholeTasks) {
   Scenario scenario = {.scheduler_options = {.replication = ReplicationPolicy::kNone},
                        .drain_timeout_us = 18 * kSecond,
