@@ -134,6 +134,9 @@ The Debian package had no bytecode, and now compiles it when it is installed. Th
 | With it, and `-I` | 52.8 | No |
 | An interpreter that imports nothing | 16.8 | |
 
+On the final code with bytecode, at a load average of about 90 on 32 cores, a call took 78.1, 79.7 and 65.8 ms beside 11.9, 8.8 and 9.9 ms for a TOML task. That does not decide
+the goal. By `-X importtime`, the imports that could still be deferred (`copy`, `signal`, `warnings`) take about 3 ms, and nothing was changed for those.
+
 A call still starts an interpreter. Compiling simple calls to Bash would avoid that, but the rendering of commands and the rules for outputs would then exist twice.
 
 The example's peak disk use is no lower than miniwdl's. We have not measured why, nor a cohort that exceeds the disks.
