@@ -76,7 +76,7 @@ and left none in the same four runs. Writing the marker first would show a dead 
 It is written first too, for [cancelled jobs](bucket-history.md).
 
 The release's promise check found that this listing missed the keys that only an aborted predecessor had written, as when a rerun omits an
-optional result. It now covers those keys too.
+optional result. It now covers those keys too. For the same reason, an S3 export keeps its marker after any failure, not only after an interruption.
 
 ## A worker that sees another location
 

@@ -60,7 +60,7 @@ class ExportProcedure {
                                              : abort_file_export(context_.results_url, context_.id, intent_);
     // Once a result may have changed, the intent must keep fencing the lower exports.
     if (!abort_status.ok() || may_have_published_) return status;
-    if (is_s3_ && is_interruption(status)) {
+    if (is_s3_) {
       // The marker stays, because it names the paths of the uploads whose ids have not arrived.
       context_.storage.remove_objects(std::array{get_record_url()}).IgnoreError();
     } else {

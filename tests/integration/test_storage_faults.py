@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 from example_runner import copy_example
-from faulty_proxy import Fault
+from faulty_proxy import Action, Fault
 from harness import REPOSITORY, Cluster, make_wait_command, run_handoff, wait_until
 from object_store import Bucket
 
@@ -81,18 +81,20 @@ def test_export_aborts_an_upload_whose_id_was_lost(bucket: Bucket, start_cluster
     assert bucket.list_incomplete_uploads() == []
 
 
-def test_export_aborts_a_lost_upload_of_a_result_that_is_now_absent(
-    bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path
+@pytest.mark.parametrize("action", ["hold", "error"])
+def test_lost_upload_of_a_result_that_is_now_absent_is_aborted(
+    bucket: Bucket, start_cluster: Callable[..., Cluster], tmp_path: Path, action: Action
 ) -> None:
     cluster = start_cluster(worker_count=0)
-    hold = Fault("hold", r"^PUT .*/a/x\?")
-    bucket.proxy.faults = [Fault("lose_reply", r"^POST .*/a/x\?uploads", count=1), hold]
+    fault = Fault(action, r"^PUT .*/a/x\?", status=403, code="AccessDenied")
+    bucket.proxy.faults = [Fault("lose_reply", r"^POST .*/a/x\?uploads", count=1), fault]
     gate = tmp_path / "gate"
     task = {"name": "a", "command": f"[ -e {gate} ] || echo a > out/x", "optional_outputs": ["x"], "results": ["x"]}
     job_id = cluster.submit([task], "--results", bucket.url)
     writer = cluster.start_worker()
-    wait_until(lambda: hold.hit_count > 0, "the export writes to its second upload")
-    assert len(bucket.list_incomplete_uploads()) >= 2
+    wait_until(lambda: fault.hit_count > 0, "the export writes to its second upload")
+    wait_until(lambda: action == "hold" or "a storage order has failed" in cluster.read_log(writer.name))
+    assert bucket.list_incomplete_uploads()
     gate.touch()
     writer.kill()
     cluster.start_worker()
