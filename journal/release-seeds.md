@@ -2,7 +2,7 @@
 
 ## Failing seeds
 
-About 175,000 new seeds ran while these were fixed. Each scenario test failed without its fix.
+Each test of a fix failed without it. A seed may pass on a later commit, which gives it a new history.
 
 | `faults --seed` | Cause | Outcome |
 |---|---|---|
@@ -13,10 +13,12 @@ About 175,000 new seeds ran while these were fixed. Each scenario test failed wi
 | `32301885 --speculate --policy hostile --hold` | A rollback marked a rerun as stale, and dropped its backup attempt in the next record. That is harmless, but the checker allows no other change to a task with two attempts | The drop comes first. `CheckerSeedsTest.RollbackReachesARerunThatHasABackupAttempt` |
 | `31002654 --unreachable-worker` | A restart took every output for lost before any worker had reported. So a `never` task whose consumers had failed was done with one copy. The fix of 20003555 had widened that from outputs that only a takeover reads | Such a task waits for the reports. `FinalCommitTest.RestartDoesNotTakeAnUnreportedOutputForLost` |
 | `10107152 --store` | The checker was wrong, see below | `CheckerSeedsTest.JobSpillsResultsThatFillTheDisksBeforeItsCollectorStarts` |
+| `60500174 --hold --store` | Two downloads were damaged on the only worker's disk, so the scheduler gave up an intact stored copy and recomputed it | Open, and listed among the known issues before |
+| `61002685 --unreachable-worker` | An attempt beyond its reservation was killed and repeated. The worker counted 58% of its disk as used, and the checker 49.8%. The difference is unexplained | Open: `simulated_overrun_is_killed_on_half_full_disk` |
 | `41300472 --imports --hold --store` | A copy was reported in the turn of a takeover, after it. It was deleted with the held job and downloaded again | Open, and listed among the known issues before |
 | `30803131 --hold --minimal-disks` | A takeover leaves its job the space of one disk, but both copies of a `never` output needed all but 0.2 MB of a disk each, and an adopted output had 1 MB | Open: `simulated_adopted_output_blocks_job_that_fits` |
 | `10808293 --hold --minimal-disks`, `20401456 --hold`, `40800742 --hold --minimal-disks`, `41200011 --imports --hold` | Without a store, a job that fits fails beside one that keeps `never` outputs. This was known only with the hostile policy | Open: `simulated_jobs_that_fit_block_each_other` |
-| `10808368 --hold --minimal-disks` | The same, but both jobs keep such outputs, so both wait | Open: `simulated_jobs_that_fit_wait_for_each_other` |
+| `10808368` and `40802200 --hold --minimal-disks` | The same, but both jobs keep such outputs, so both wait | Open: `simulated_jobs_that_fit_wait_for_each_other` |
 
 In the last two rows, the disks are full of outputs that cannot be recomputed. Only a refusal to admit a second such job beside the first would prevent that, and it
 would serialize most jobs. It was not tried.
