@@ -255,11 +255,10 @@ void PromiseChecker::observe_space_wait(JobId id) {
   // Minimal disks have the space for the peak, but not for another live job, for what a hold keeps, or to repeat a task
   // beside the outputs of later ones. describe_fit then computes what remains.
   const bool has_repeated_task = std::ranges::any_of(job.journaled.tasks, [](const TaskRow& row) {
-    return row.rerun_count > 0 || (row.has_committed() && is_open(row.state)) ||
-           (row.state == TaskState::kSaving && row.attempt_count > row.failure_count + 1);
+    return row.rerun_count > 0 || (row.has_committed() && is_open(row.state));
   });
   const bool has_other_bytes = std::ranges::count_if(jobs_ | std::views::values, &JobHistory::is_live) > 1 ||
-                               count_kept_bytes(job) > 0 || job.has_adopted_never_task || has_repeated_task;
+                               count_kept_bytes(job) > 0 || has_repeated_task;
   const bool may_lack_space = job.scenario.may_exceed_disks && (!job.scenario.has_minimal_disks || has_other_bytes);
   SIMULATION_EXPECT(may_lack_space && fit.empty(), "admission: job={} waits for space without end. {}", id, fit);
   job.awaits_larger_disks = true;
