@@ -319,13 +319,13 @@ struct PolicyState {
   double get_horizon_seconds() const {
     return open_cpu_seconds / static_cast<double>(std::max<uint64_t>(usable_cpus, 1));
   }
-  // Whether a worker has a free slot and no queued task for it.
   // Whether a second copy of every object would take the fifth of the disks that admission leaves free. Admission does
   // not count the policy's copies, so they could then leave no space for any task.
   bool is_space_scarce() const { return static_cast<double>(core.get_held_bytes()) > 0.4 * usable_capacity_bytes; }
   uint32_t get_kept_copy_count(const JobState& job, ObjectIndex object) const {
     return job.risks[job.job.graph->get_producer(object)].kept_copy_counts[is_space_scarce() ? 1 : 0];
   }
+  // Whether a worker has a free slot and no queued task for it.
   bool has_starving_worker() const { return !idle_workers.empty() && !std::get<0>(*idle_workers.begin()); }
   size_t draw_index(size_t count) { return mix_bits(++random_count) % count; }
   WorkBudget make_budget(WorkBudget::Phase phase) const { return {core.get_metrics(), core.get_options(), phase}; }

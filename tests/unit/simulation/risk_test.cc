@@ -161,7 +161,6 @@ TEST(RiskTest, LongTaskWithSpeculateSurvivesTheLossOfItsWorker) {
   }
 }
 
-// The drain has the time for half of the bytes.
 // The remaining CPUs need 198 s. Copies that fill the disks let only one task run at a time for minutes.
 TEST(RiskTest, CopiesLeaveSpaceForTasksAfterHalfOfTheDisksAreLost) {
   constexpr int kGroupCount = 24;
@@ -185,6 +184,7 @@ TEST(RiskTest, CopiesLeaveSpaceForTasksAfterHalfOfTheDisksAreLost) {
   EXPECT_LT(run_job(text, scenario).job_statuses.at(0).elapsed_seconds(), 330);
 }
 
+// The drain has the time for half of the bytes.
 TEST(RiskTest, DrainSavesWholeTasks) {
   Scenario scenario = {.scheduler_options = {.replication = ReplicationPolicy::kNone},
                        .drain_timeout_us = 18 * kSecond,
