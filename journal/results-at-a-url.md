@@ -38,3 +38,24 @@ An unchanged `run --resume` after a detached job with 100,000 results, three tim
 The client asks for each path both as a file and as a directory. That doubled the groups' sizes past the threshold for a split,
 and MinIO reads the whole parent directory for each listing. The threshold now grows with the number of results. The remaining time is
 [MinIO's for one listing](export-fencing.md#receipts), so the goal of 5 s is missed there; the client uses 1.8 s of CPU time.
+
+## Concurrent key ranges
+
+Measured again before the release, at a load average of 54 to 67, the resume took 6.2, 6.4 and 6.6 s, and `--dry-run` 5.6, 5.7 and 6.0 s.
+The versions were not timed alternately and the load differed, so that is no evidence of a gain. The goal is still missed.
+
+The guess was that equal ranges of keys, each listed from its `start-after`, would beat the client's concurrent prefixes. A Python prototype
+listed 100,000 keys of the form `call/S123/chr4/out` with unsigned requests, and compared the union with the expected keys. The objects were copies of one
+object's `xl.meta` in MinIO's directory on tmpfs. The variants alternated in three rounds, while the load average fell from 116 to 43.
+
+| Listing | Time, s | MinIO's CPU time, s |
+|---|---|---|
+| Sequential | 6.9, 4.8, 4.2 | 7.1, 8.3, 7.6 |
+| **Concurrent prefixes**, by `storage_bench resume` | 7.6, 5.0, 4.3 | 7.4, 9.5, 9.3 |
+| 4 ranges | 5.9, 4.9, 4.8 | 6.4, 8.4, 8.3 |
+| 10 ranges | 6.7, 5.2, 5.4 | 7.1, 9.6, 9.6 |
+| 25 ranges | 11.5, 6.9, 7.7 | 11.8, 12.8, 14.0 |
+
+No number of ranges won in every round, so they were not built. MinIO used under 2.2 cores in every run. It locks its directory walks unless the
+drive reports that it is not rotational, which neither tmpfs nor this machine's disk does. MinIO on an SSD and Amazon S3 were not measured.
+On this server, only a resume that skips the listing would be much faster, and it would miss deleted and edited results.

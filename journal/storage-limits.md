@@ -20,7 +20,7 @@ Their sum of 13 ms is the whole cost, and no request dominates. Each closes a ra
 worker could share a listing of the manifests, for 7%. Dropping the `HEAD` would save 12%, but it also notices an object that was replaced or
 aborted during its completion. Neither was built. A larger gain needs one marker, intent and receipt for many tasks, which is another format.
 
-Listing ranges of keys in parallel was not tried again. A resume already lists prefixes concurrently, and [MinIO serializes them](export-fencing.md#receipts).
+Listing ranges of keys in parallel [gains nothing on MinIO](results-at-a-url.md#concurrent-key-ranges). A resume already lists prefixes concurrently.
 
 ## Interrupted downloads
 
