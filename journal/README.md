@@ -162,6 +162,7 @@ describes the present.
 | [restored-checks](restored-checks.md) | The tests and bounds that were made as strict as before |
 | [code-review-changed-checks](code-review-changed-checks.md) | A model's review of the tests and checkers that the fixes after 0.4.0 changed |
 | [code-review-rule-checks](code-review-rule-checks.md) | A model's review of the tests and checkers that the rules after 0.5.0 changed |
+| [code-review-0.6.0](code-review-0.6.0.md) | A model's review of the last fixes and changed checks for 0.6.0 |
 
 ## Bugs
 
