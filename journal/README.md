@@ -146,6 +146,7 @@ describes the present.
 | [bucket-history](bucket-history.md) | Checking storage against recorded histories, and the uploads that it found left behind |
 | [fault-tests](fault-tests.md) | What the fault tests found |
 | [fault-runs](fault-runs.md) | The checker's runs on real machines, and the soak tests |
+| [promise-check-0.6.0](promise-check-0.6.0.md) | A model's check of each promise of release 0.6.0 on recorded histories |
 | [fresh-install](fresh-install.md) | A fresh Debian, the systemd units, and the files of earlier releases |
 | [ci-duration](ci-duration.md) | Shortening CI, and which tests TSan runs |
 | [intermittent-tests](intermittent-tests.md) | Failures in repeated runs on a busy machine, and the time and disk space of CI |
