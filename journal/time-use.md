@@ -217,3 +217,108 @@ Each needs machines with their own core, disk and link, because on one machine a
 | 32 | What does it cost half of `full` to write every merge to object storage? Exports have run only over loopback | 1.05 times the run without those results |
 | The same 32 | What do five lost workers and a lost leader cost? These runs rehearse the next | 1.10 times the run without faults |
 | 400 | Does the release finish `full` with the faults of [the first run](#the-run), with correct results and empty disks? Do its larger plans, and homes that survive a failover, gain what 32 workers cannot show? One run, beside one of 0.5.0 | 0.80 of 0.5.0 |
+
+Workers had one core and `--disk-limit 6GiB`, with their directories on the plain disk. Times are those of `handoff run`. Unless noted, the results of each run
+were verified on the machines, and a scan found no job's file on any worker, including the lost ones after their restart.
+
+### `joint` on 16: no slower, and 2.4 times TaskVine's speed
+
+The order of the versions alternated from seed to seed. The last row used 16 machines of the cluster of 32.
+
+| Case | Commit | Seeds | Seconds | 0.5.0 | Ratio of medians | Moved, GB | 0.5.0 |
+|---|---|---|---|---|--:|---|---|
+| No faults | `e7764206` | 803 to 806 | 24.7, 22.3, 19.1, 21.7 | 23.7, 19.1, 22.7, 20.3 | 1.02 | 15.5, 16.6, 15.1, 15.3 | 16.6, 14.1, 17.2, 14.5 |
+| Two lose power for good after 10 s | `e7764206` | 811 to 813 | 23.8, 29.8, 25.3 | 24.0, 26.2, 26.5 | 0.97 | 17.6, 18.8, 19.6 | 18.7, 18.8, 19.0 |
+| No faults | `74e15ab0` | 831 to 834 | 19.8, 21.7, 18.8, 18.6 | 23.1, 20.2, 20.8, 21.8 | 0.91 | 15.6, 17.5, 15.0, 14.7 | 17.1, 15.6, 16.3, 15.6 |
+
+The machines' first job took 23.3 s. A mistake in my script skipped the verification of two more pairs: 23.3 and 19.4 s against 20.2 and 23.8 s for 0.5.0.
+The ranges overlap in every row, so these runs show no loss and prove no gain. The run that moved fewer bytes won seven of the eight pairs without faults.
+With the losses the new code had 148, 155 and 133 reruns, against 186, 166 and 196. They start only 7 s after the power loss, at 0.7 leases, which is over a quarter of this job.
+
+TaskVine 7.16.4 took 52.9, 50.6 and 53.6 s without faults on the first 16 machines, with seeds 801, 803 and 805. Its workers sent 64 GB, against 17 to 19 GB.
+**With the two losses it finished none of four runs**, so the goal has no ratio. Its time without faults is 2.1 times ours with them.
+
+| Settings besides `keep_lineage=true` and `keepalive-interval=2` | Outcome |
+|---|---|
+| None | Unfinished at 240 s |
+| The debug log | The last task ended after 66 s. It was stopped after about 100 s |
+| One task per core, and `immediate-recovery` | No task ended in the last 50 s of 118 |
+| `temp-replica-count=2`, `transfer-temps-recovery`, and 10 transfers per source | No task ended in the last 38 s of 138 |
+
+In the log, its manager noticed both losses at once and submitted recovery tasks. But 11 tasks stayed `RUNNING`, ten of them dispatched in the two seconds before the loss, and their workers
+could not fetch inputs from the lost ones. I did not determine whether TaskVine or our adapter is at fault.
+
+### Half of `full` on 32: exports are free, and losses cost 9%
+
+Commit `25dbe523` with three schedulers, and seeds 821 to 823. Each case ran once in each position of the order. The losses had the times of [the second question](#the-first-answer-no-gain),
+the leader returned after 3 s, and each worker after 10 s with an empty disk. For the exports every merge's output was a result too, which makes 2,496 results of 15 GB.
+MinIO ran on one machine with 8 cores and 32 GiB, over HTTP, and kept at most 1.7 of those cores busy on average.
+
+| Case | Seconds | Over the run without faults | Of the medians | Moved, GB | Reruns |
+|---|---|---|--:|---|---|
+| No faults | 149, 138, 143 | | | 310, 278, 277 | 0 |
+| Merges to MinIO | 145, 140, 142 | 0.97, 1.01, 1.00 | 1.00 | 278, 275, 265 | 0 |
+| Five workers and the leader lost | 154, 155, 160 | 1.03, **1.12, 1.12** | 1.09 | 318, 296, 299 | 661, 648, 914 |
+| The same with `74e15ab0`, seed 823 | 154 | | | 287 | 810 |
+
+The exports meet their goal. The losses meet theirs only in the median: two of three seeds miss it, and the third owes its ratio to a slow run without faults.
+They wrote 17 to 24% more bytes. 0.5.0 did not run on these 32.
+
+### `full` on 400: correct, and 7% slower than 0.5.0
+
+Commit `74e15ab0` ran first and 0.5.0 second, once each, on the same machines with seed 841 and the faults of [the first run](#the-run). **The goal of 0.80 is missed: the ratio is 1.07.**
+After both runs `verify_results.py` printed `2400 of 2400 results correct`. The survivors' disks were empty within a second of the client's exit, and the 64 lost workers had emptied theirs
+3 s after their restart. No file system grew by more than 5.8 GiB, sampled every 0.5 s.
+
+| Figure | `74e15ab0` | 0.5.0 |
+|---|--:|--:|
+| `handoff run`, s | 494 | 462 |
+| First task's start to last task's end, s | 484 | 449 |
+| All busy time, on the cores that were alive, s | 295 | 294 |
+| Repeated attempts | 20,942 | 12,851 |
+| Repeated share of the tasks' run time, % | 12.0 | 7.9 |
+| Outputs written, of 12.2 TB needed | 14.9 | 13.9 |
+| Moved, TB | 8.45 | 8.45 |
+| Read from disk and written to disk, TB | 34.2, 23.4 | 32.6, 22.4 |
+| Peak on all disks, TB | 2.14 | 1.88 |
+| Wait of a call for a core or its inputs: median and p99, s | 14, 82 | 19, 83 |
+| Downloads without data for 5 s | 814 | 165 |
+
+| Use of the cores until 90% of the machines were done, % | `74e15ab0` | 0.5.0 |
+|---|--:|--:|
+| Tasks | 7.9 | 8.5 |
+| Worker | 20.7 | 22.6 |
+| Network tunnel | 16.0 | 16.8 |
+| Kernel, other programs and the host | 37.2 | 39.2 |
+| Waiting for the disk | 1.4 | 1.6 |
+| Waiting during transfers | 12.4 | 9.1 |
+| Waiting for work | 4.5 | 2.2 |
+
+Each cell below has the figure of `74e15ab0`, and then that of 0.5.0.
+
+| From, s | Lost | Attempts | Repeats | Waiting during transfers, % | Waiting for work, % |
+|--:|---|---|---|---|---|
+| 0 | | 34,424; 35,051 | 0; 0 | 15.7; 9.6 | 6.3; 5.5 |
+| 40 | 8 | 17,393; 14,680 | 1,086; 910 | **27.3**; 7.4 | 4.1; 0.0 |
+| 80 | 8 | 12,576; 30,362 | 781; 700 | **23.8**; 8.6 | 1.4; 0.5 |
+| 120 | | 16,701; 16,264 | 2,396; 334 | 13.9; 8.4 | 0.2; 0.1 |
+| 160 | 32 | 28,576; 19,255 | 9,544; 6,227 | 8.1; 8.1 | 0.3; 0.0 |
+| 200 | | 16,487; 22,891 | 1,676; 218 | 7.3; 7.1 | 0.1; 0.2 |
+| 240 | The leader | **17,596; 6,168** | 103; 1 | 8.3; 12.7 | 4.1; 4.6 |
+| 280 | 8 | 19,898; 18,496 | 2,467; 2,993 | 6.6; 7.6 | 0.0; 0.0 |
+| 320 | | 17,614; 21,530 | 485; 323 | 5.8; 10.5 | 0.0; 0.1 |
+| 360 | 8 | 19,758; 14,263 | 2,337; 1,130 | 8.0; 9.7 | 0.0; 0.0 |
+| 400 | | 10,848; 10,761 | 64; 15 | 6.8; 8.8 | 0.0; 0.3 |
+| 440 | | 6,438; 2,932 | 3; 0 | 10.7; 20.2 | 36; 57 |
+
+The cores did the same amount of work in both runs, so the 35 s are idle time. One pair cannot separate the versions from the machines, whose runs vary by 15%, but it shows where to look:
+
+- **The first 160 s.** The new code waited during transfers for 20% of that time, against 9%, and fell 17,600 tasks behind. It was the machines' first job, but so was the
+  first run of 0.5.0 above, which waited for 9%. I did not trace the cause. This is the first thing to measure next.
+- **It repeated 63% more attempts,** although on 16 machines it repeats fewer than 0.5.0. The burst cost 11,200 against 6,400, and 7,300 in the first run of 0.5.0. What a loss takes depends on the
+  phase of the wave that it hits, and the two runs were in different phases. The disks also held 14% more at their peak.
+- **The failover no longer causes a trough.** The 40 s around it had as many attempts as their neighbours, while 0.5.0 fell to under a third again. That fits the recovered homes.
+- **The end had a tail.** From 465 to 477 s only 111 attempts finished. From about 175 s on, two machines' tunnels had dead links to some peers, in this run only, and most of the
+  814 timeouts name them. They may explain the tail, but not the first 160 s.
+
+The wrong guess was that larger plans would gain at this size: both versions moved the same bytes. The three clusters cost 7, 26 and 159 core-hours.
