@@ -245,8 +245,8 @@ TaskVine 7.16.4 took 52.9, 50.6 and 53.6 s without faults on the first 16 machin
 | One task per core, and `immediate-recovery` | No task ended in the last 50 s of 118 |
 | `temp-replica-count=2`, `transfer-temps-recovery`, and 10 transfers per source | No task ended in the last 38 s of 138 |
 
-In the log, its manager noticed both losses at once and submitted recovery tasks. But 11 tasks stayed `RUNNING`, ten of them dispatched in the two seconds before the loss, and their workers
-could not fetch inputs from the lost ones. I did not determine whether TaskVine or our adapter is at fault.
+In the log, its manager noticed both losses at once and submitted recovery tasks. But 11 tasks stayed `RUNNING`, ten of them dispatched in the two seconds before the loss, and several workers
+reported failed transfers from the lost ones. I did not determine whether TaskVine or our adapter is at fault.
 
 ### Half of `full` on 32: exports are free, and losses cost 9%
 
