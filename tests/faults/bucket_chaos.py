@@ -81,7 +81,7 @@ class BucketChaos(Chaos):
                 if rival.scheduler:
                     self._record_rival_jobs(rival)
                 list(pool.map(client.record_final_state, client.finished_workloads))
-        return load_bucket_history(cluster.finish_history(), cluster.history_directory)
+        return load_bucket_history(self._finish_history(), cluster.history_directory)
 
     def _record_rival_jobs(self, rival: FaultCluster) -> None:
         wait_until(lambda: all(job["state"] not in LIVE_STATES for job in rival.get_json("jobs")), "the rivals end")

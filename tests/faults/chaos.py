@@ -63,6 +63,7 @@ class Chaos:
         self._cluster = cluster
         self._options = options
         self._is_load_finished = threading.Event()
+        self._log_offsets: dict[str, int] = {}  # By worker: where the log of its present process starts.
 
     def run(self) -> History:
         cluster, options = self._cluster, self._options
@@ -82,9 +83,20 @@ class Chaos:
                 self._is_load_finished.set()
             for future in futures:
                 future.result()
-        history = cluster.finish_history()
+        history = self._finish_history()
         history.has_tight_disks = options.tight_disk_limit is not None
         return history
+
+    def _finish_history(self) -> History:
+        """A worker that starts tests its file system in jobs/probe, so the last scan must follow every start."""
+        cluster = self._cluster
+        wait_until(
+            lambda: all(
+                "its data port is" in cluster.read_log(name)[offset:] for name, offset in self._log_offsets.items()
+            ),
+            "every worker has started",
+        )
+        return cluster.finish_history()
 
     def _start_cluster(self) -> list[list[str]]:
         """Returns the sets of targets. Each has one fault at a time, and the faults of different sets overlap."""
@@ -101,6 +113,7 @@ class Chaos:
         disk_limits = (LARGE_DISK_LIMIT, self._options.tight_disk_limit or SMALL_DISK_LIMIT, SMALL_DISK_LIMIT)
         disk_limit = disk_limits[int(name[1:]) % len(disk_limits)]
         self._cluster.create_data_link(name).to_client.max_bytes_per_second = self._options.link_rate
+        self._log_offsets[name] = len(self._cluster.read_log(name)) if name in self._log_offsets else 0
         self._cluster.add_worker(name, "--drain-timeout=20s", shape=1, disk_limit=disk_limit, wait=False)
 
     def _inject_faults(self, targets: list[str]) -> None:
