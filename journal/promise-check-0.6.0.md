@@ -1,6 +1,6 @@
 # Checking the promises of 0.6.0
 
-The tester was a model that wrote none of the product. It listed the promises of the brief and the manual, recorded real processes under
+The tester was a model that wrote none of the product. It listed the promises of the project's original requirements and of the manual, recorded real processes under
 random faults, and checked each record. It found two leaks of an empty S3 upload, which are fixed, and one false alarm of the checker.
 It found no lost output and no wrong result within the documented assumptions. One run [outside them](#a-request-that-arrives-late) lost a summary.
 
@@ -39,7 +39,7 @@ soak ran without it. There the stable worker's memory rose from 49.4 to 54.7 MB,
 
 ## The promises
 
-The numbers are those of the [guarantees](../docs/guarantees.md). The first five and the scheduler's part of the sixth are the brief's.
+The numbers are those of the [guarantees](../docs/guarantees.md). The first five and the scheduler's part of the sixth are original requirements.
 
 | Promise | How it was checked | Result |
 |---|---|---|
@@ -88,14 +88,14 @@ A task with a `container` still always has that path, so `b8da4789` added the wa
 |---|---|
 | 0.5.0: `[files]` have two copies before any task reads them | They get them "where there is space", since `8a13b32a` |
 | 0.5.0: a job that needs a larger worker or a client gives up spare copies for one that fits | The same commit removed the sentence. The wait is a known issue |
-| The brief: work is never duplicated | A step can give that up with `speculate`. As in 0.5.0, a task can run again after a loss or a rollback |
-| The brief: nothing passes through a shared file system | A job's store may be one, and takes what no worker can keep |
-| The brief: a failed job's objects are gone after 30 s | As in 0.5.0, `hold_on_failure` keeps them |
+| Original requirement: work is never duplicated | A step can give that up with `speculate`. As in 0.5.0, a task can run again after a loss or a rollback |
+| Original requirement: nothing passes through a shared file system | A job's store may be one, and takes what no worker can keep |
+| Original requirement: a failed job's objects are gone after 30 s | As in 0.5.0, `hold_on_failure` keeps them |
 
 ## Not checked
 
 - Several machines, a power loss, a paused machine and a step of the clock. All workers shared one kernel, so no unsynced write was lost.
-- The brief's scale: a run had at most seven workers, and outputs of at most 20 MB. That a broadcast reaches each worker once was not counted.
+- The scale of the requirements: a run had at most seven workers, and outputs of at most 20 MB. That a broadcast reaches each worker once was not counted.
 - "A job that fits finishes" at its bound, full file systems, slow disks of workers, and `fallocate`.
 - Amazon S3, SeaweedFS, NFS, Slurm, pools, containers, WDL, upgrades and security.
 - The [known issues](../docs/known-issues.md), which still break the promises that they name.
