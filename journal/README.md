@@ -23,6 +23,7 @@ describes the present.
 | [disk-admission](disk-admission.md) | Jobs that write many times the disks |
 | [replication](replication.md) | The first rule for second copies |
 | [risk-model](risk-model.md) | Copies under bursts, zones and time limits; which losses count against a task; drains |
+| [scheduler-figures](scheduler-figures.md) | Figures of the scheduler and the data port that the release did not measure again |
 | [final-tuning](final-tuning.md) | Copies that filled the disks after a mass loss, large plans for short tasks, and the margin of long paths |
 | [risk-tuning](risk-tuning.md) | The time at risk, false zones, bytes across zones against the loss of one, and the limit for tasks of hours |
 | [broadcast](broadcast.md) | Chains and trees for an object that every worker reads |

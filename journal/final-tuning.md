@@ -53,3 +53,11 @@ Simulated means of seeds 401 to 416. A margin of 3 has the same makespans and ne
 | `spot` | 1.130, 1.129 | 2.9, 2.6 | 10.0, 8.8 |
 | `notice` | 1.123, 1.125 | 2.1, 2.1 | 8.1, 7.0 |
 | `steady` | 1.090, 1.091 | 0 | 5.4, 4.7 |
+
+## Afterwards
+
+With 4,000 workers, half of them silent, the rate returns to 90% after 22 s with three seeds, and stays at 3,200 to 3,800 tasks/s. `full` on one machine moves 0.21 to 0.25 per byte against 0.5.0's 0.24 to 0.27, and takes 0.98 of its time.
+`joint --workers 8 --cpus 2` took 4.0, 4.2 and 3.7 s against 4.3, 4.5 and 3.9 s. [Performance](../docs/performance.md) has the rest.
+
+The real nights are worse than the [earlier ones](risk-tuning.md#the-final-policy-on-real-processes), and `notice` now had 15 to 203 reruns instead of none. They have other seeds and ran six at a time beside one or two simulations, without 0.5.0
+beside them. So that series cannot tell an overloaded machine from a regression. Three simulations of `biobank` with 200,000 tasks did not end within their limit of 470 s there.
