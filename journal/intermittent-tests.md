@@ -180,3 +180,4 @@ late-worker test if an awaited worker is lost after a quarter. They take 12 s lo
 | `test_example_survives_lost_workers_and_resumes_in_a_bucket`, under ASan with injected stalls | It killed the second holder of the uploads without waiting until the first one's copies were replaced. With the scheduler paused during the first kill, it failed in 3 of 3 runs | It waits for a copy that the next kill leaves, and passed 3 of 3 |
 | `test_cancelled_export_restores_the_marker_of_its_unknown_upload`, in 1 of 6 runs under TSan with injected stalls | It polled for an upload that the worker can abort at any time, and never saw it | It waits for the request that aborts it |
 | `test_random_faults_of_members_and_workers_break_no_promise`, once under TSan | The last fault restarted a worker, and the last scan saw the byte that a starting worker writes to `jobs/probe` and deletes at once | The last scan follows every start. The checker is unchanged |
+| The teardown of `test_local_run_fails_when_its_last_worker_exits`, once | `Path.glob` raised ESRCH below the `/proc` entry of an unrelated process that had just exited | The pattern ends at `/proc/PID`, here and in one other test. Two tests of a group had a similar race with closed descriptors |

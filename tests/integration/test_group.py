@@ -1,5 +1,6 @@
 """A group of three schedulers: failover, members that return, and the documented procedures."""
 
+import contextlib
 import json
 import os
 import signal
@@ -57,6 +58,15 @@ def assert_no_leader(group, seconds=3):
 def list_etcd_processes(group):
     children = (Path(f"/proc/{process.pid}/task").glob("*/children") for process in group.processes.values())
     return [int(word) for paths in children for path in paths for word in path.read_text().split()]
+
+
+def list_descriptor_targets(process_id):
+    """Omits the descriptors that the process closes meanwhile."""
+    targets = []
+    for link in Path(f"/proc/{process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.append(os.readlink(link))
+    return targets
 
 
 def test_running_job_survives_the_loss_of_each_leader_and_its_disk(group):
@@ -172,7 +182,7 @@ def test_command_outlasts_a_stall_of_the_whole_machine(stopped_cluster, is_group
     command = cluster.spawn("jobs", "jobs")
 
     def has_socket():
-        return any("socket:" in os.path.realpath(link) for link in Path(f"/proc/{command.pid}/fd").iterdir())
+        return any("socket:" in target for target in list_descriptor_targets(command.pid))
 
     wait_until(has_socket, "the command connects")
     command.send_signal(signal.SIGSTOP)
@@ -187,9 +197,7 @@ def test_etcd_opens_no_network_socket_and_ends_with_its_member(group):
     tables = Path(f"/proc/{process_ids[0]}/net")
     unix_sockets = {f"socket:[{line.split()[6]}]" for line in (tables / "unix").read_text().splitlines()[1:]}
     tcp_lines = [line for name in ("tcp", "tcp6") for line in (tables / name).read_text().splitlines()[1:]]
-    links = {
-        os.path.realpath(link).rpartition("/")[2] for pid in process_ids for link in Path(f"/proc/{pid}/fd").iterdir()
-    }
+    links = {target for process_id in process_ids for target in list_descriptor_targets(process_id)}
     assert links & unix_sockets and not links & {f"socket:[{line.split()[9]}]" for line in tcp_lines}
     assert (group.directories[0] / "group-etcd").stat().st_mode & 0o777 == 0o700
     group.processes[0].terminate()

@@ -24,9 +24,9 @@ def test_server_stays_reachable_when_another_suite_starts():
 
 def test_close_ends_a_detached_collector(tmp_path, results):
     def has_collector():
-        for path in Path("/proc").glob("[0-9]*/cmdline"):
+        for path in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
-                if f"--results\0{results}\0".encode() in path.read_bytes():
+                if f"--results\0{results}\0".encode() in (path / "cmdline").read_bytes():
                     return True
         return False
 

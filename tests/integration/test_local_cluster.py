@@ -17,9 +17,9 @@ ENVIRONMENT = {key: value for key, value in os.environ.items() if key != "HANDOF
 def find_processes(directory):
     """Returns the command lines that mention `directory`."""
     command_lines = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in Path("/proc").glob("[0-9]*"):
         try:
-            command_lines.append(path.read_bytes())
+            command_lines.append((path / "cmdline").read_bytes())
         except OSError:
             continue
     return [line for line in command_lines if bytes(directory) in line]
