@@ -1,6 +1,51 @@
 # The simulator's seeds for release 0.6.0
 
-## Failing seeds
+## The final code
+
+871,000 new seeds ran on the scheduler and the worker of `3da6d34f`, and 32 failed. None shows a wrong result or the loss of needed data. **The goal of 50,000 passing seeds per mode is missed**,
+in the count and in the failures. The seeds shared a busy machine for 69 minutes. The later two thirds had the stricter checker of `010bf865`.
+
+Mode *i*, in the order of this table's cells, started at the seeds 60,000,000 and 80,000,000 plus 100,000 *i*.
+
+| `faults` | Seeds | Failed | Seeds with `--store` | Failed |
+|---|--:|--:|--:|--:|
+| | 37,250 | 1 | 37,250 | 1 |
+| `--policy hostile` | 37,250 | 2 | 37,250 | 0 |
+| `--hold` | 37,000 | 2 | 37,000 | 1 |
+| `--minimal-disks` | 36,000 | 0 | 36,000 | 0 |
+| `--hold --minimal-disks` | 36,000 | 3 | 36,000 | 0 |
+| `--unreachable-worker` | 36,000 | 4 | 36,000 | 2 |
+| `--imports --hold` | 36,000 | 1 | 36,000 | 3 |
+| `--optional-outputs` | 36,000 | 0 | 36,000 | 0 |
+| `--speculate` | 36,000 | 0 | 36,000 | 1 |
+| `--slow-restarts` | 36,000 | 0 | 36,000 | 1 |
+| `--exports` | 36,000 | 4 | | |
+| `--optional-outputs --exports --hold` | 36,000 | 2 | | |
+| `--speculate --optional-outputs --exports` | 36,000 | 1 | | |
+| `--speculate --policy hostile --hold` | 36,000 | 3 | | |
+
+A seed with \* was sorted by its faults and last messages, and not traced. The names are scripts in `tests/known_bugs`.
+
+| Kind | Seeds | Cause |
+|---|---|---|
+| Hang | 62018443, 62014860\*, 62016075\*, 62016606\* | `simulated_unexported_result_blocks_rerun`. A result whose sibling is lost is neither exported nor spilled, because `awaits_delivery` holds. No fix was tried |
+| Hang | 62123077 | `simulated_exporting_job_stays_collecting`. The cause is unknown |
+| Hang | 61021107\*, 61025643\*, 81005834\*, 60826654\* | Without a store, a job's own `never` outputs fill its minimal disks, as in `simulated_never_output_blocks_job_that_fits` |
+| Hang | 60805728\* | `simulated_jobs_that_fit_wait_for_each_other` |
+| Failure | 62303218\*, 60205837\*, 80400222\*, 61224516\* | `simulated_jobs_that_fit_block_each_other` |
+| Failure | 61710682, 62217639\* | `simulated_upload_fails_after_restart` |
+| Failure | 60411103\*, 81103987\*, 61120244\* | Repeated blocks of a data port add up to the client's timeout of 30 leases, which the checker does not model |
+| Repeated work | 81301402, 62122099\* | `simulated_partition_counts_as_stuck_cleanup` |
+| Repeated work | 62316323\*, 82302486 | `simulated_healthy_worker_counts_as_unreachable` |
+| Repeated work | 61002685 | `simulated_overrun_is_killed_on_half_full_disk` |
+| Repeated work | 60500174 | Two downloads were damaged on the only worker's disk, so an intact stored copy was given up and recomputed |
+| Repeated work | 81303561 | A copy that was reported in the turn of a takeover was downloaded again |
+| Repeated work | 60219180\* | `--missing-input-timeout` ended while the scheduler was cut off, and an unsaved `never` task ran again although a restored disk had its output |
+| Checker | 60105187, 60813146, 61319767 | A `never` task whose consumers had failed was done after its only holder was lost or unreachable. The checker still lists that holder |
+| Checker | 60017803 | A task was done on two reported copies, and a restored disk's Hello removed one later in that turn |
+| Checker | 61906204 | A pause delayed a drain's signal beyond the time for which the checker counts the worker as unhealthy |
+
+## Failing seeds before the final code
 
 Each test of a fix failed without it. A seed may pass on a later commit, which gives it a new history.
 
@@ -13,8 +58,6 @@ Each test of a fix failed without it. A seed may pass on a later commit, which g
 | `32301885 --speculate --policy hostile --hold` | A rollback marked a rerun as stale, and dropped its backup attempt in the next record. That is harmless, but the checker allows no other change to a task with two attempts | The drop comes first. `CheckerSeedsTest.RollbackReachesARerunThatHasABackupAttempt` |
 | `31002654 --unreachable-worker` | A restart took every output for lost before any worker had reported. So a `never` task whose consumers had failed was done with one copy. The fix of 20003555 had widened that from outputs that only a takeover reads | Such a task waits for the reports. `FinalCommitTest.RestartDoesNotTakeAnUnreportedOutputForLost` |
 | `10107152 --store` | The checker was wrong, see below | `CheckerSeedsTest.JobSpillsResultsThatFillTheDisksBeforeItsCollectorStarts` |
-| `60500174 --hold --store` | Two downloads were damaged on the only worker's disk, so the scheduler gave up an intact stored copy and recomputed it | Open, and listed among the known issues before |
-| `61002685 --unreachable-worker` | An attempt beyond its reservation was killed and repeated. The worker counted 58% of its disk as used, and the checker 49.8%. The difference is unexplained | Open: `simulated_overrun_is_killed_on_half_full_disk` |
 | `41300472 --imports --hold --store` | A copy was reported in the turn of a takeover, after it. It was deleted with the held job and downloaded again | Open, and listed among the known issues before |
 | `30803131 --hold --minimal-disks` | A takeover leaves its job the space of one disk, but both copies of a `never` output needed all but 0.2 MB of a disk each, and an adopted output had 1 MB | Open: `simulated_adopted_output_blocks_job_that_fits` |
 | `10808293 --hold --minimal-disks`, `20401456 --hold`, `40800742 --hold --minimal-disks`, `41200011 --imports --hold` | Without a store, a job that fits fails beside one that keeps `never` outputs. This was known only with the hostile policy | Open: `simulated_jobs_that_fit_block_each_other` |
