@@ -59,5 +59,8 @@ Simulated means of seeds 401 to 416. A margin of 3 has the same makespans and ne
 With 4,000 workers, half of them silent, the rate returns to 90% after 22 s with three seeds, and stays at 3,200 to 3,800 tasks/s. `full` on one machine moves 0.21 to 0.25 per byte against 0.5.0's 0.24 to 0.27, and takes 0.98 of its time.
 `joint --workers 8 --cpus 2` took 4.0, 4.2 and 3.7 s against 4.3, 4.5 and 3.9 s. [Performance](../docs/performance.md) has the rest.
 
-The real nights are worse than the [earlier ones](risk-tuning.md#the-final-policy-on-real-processes), and `notice` now had 15 to 203 reruns instead of none. They have other seeds and ran six at a time beside one or two simulations, without 0.5.0
-beside them. So that series cannot tell an overloaded machine from a regression. Three simulations of `biobank` with 200,000 tasks did not end within their limit of 470 s there.
+Real nights that ran six at a time, beside one or two simulations, were worse than the [earlier ones](risk-tuning.md#the-final-policy-on-real-processes). The same seeds, three at a time on another machine of that kind, showed that the load was the likely cause.
+`spot` took 1.154, 1.129 and 1.120 with 31 to 117 reruns, instead of 1.386, 1.171 and 1.215 with 125 to 978. `notice` took 1.157, 1.107 and 1.107 without a rerun, instead of 1.231, 1.139 and 1.291 with 15 to 203.
+The earlier 1.22 of `spot`, with five nights at a time, may have had the same cause. The other nights were not repeated, and 0.5.0 did not run beside these.
+
+Three simulations of `biobank` with 200,000 tasks did not end within their limit of 470 s on the crowded machine. One with 2 million tasks on 1,000 workers had not ended after two hours on one core, in 5 GB of memory.
