@@ -28,8 +28,8 @@ A seed with \* was sorted by its faults and last messages, and not traced. The n
 
 | Kind | Seeds | Cause |
 |---|---|---|
-| Hang | 62018443, 62014860\*, 62016075\*, 62016606\* | `simulated_unexported_result_blocks_rerun`. A result whose sibling is lost is neither exported nor spilled, because `awaits_delivery` holds. No fix was tried |
-| Hang | 62123077 | `simulated_exporting_job_stays_collecting`. The cause is unknown |
+| Hang | 62018443, 62014860\*, 62016075\*, 62016606\* | A result whose sibling is lost was neither exported nor spilled, because `awaits_delivery` held. [Fixed afterwards](#two-fixes-after-the-run) |
+| Hang | 62123077 | A job stayed `collecting` although all its results were delivered. [Fixed afterwards](#two-fixes-after-the-run) |
 | Hang | 61021107\*, 61025643\*, 81005834\*, 60826654\* | Without a store, a job's own `never` outputs fill its minimal disks, as in `simulated_never_output_blocks_job_that_fits` |
 | Hang | 60805728\* | `simulated_jobs_that_fit_wait_for_each_other` |
 | Failure | 62303218\*, 60205837\*, 80400222\*, 61224516\* | `simulated_jobs_that_fit_block_each_other` |

@@ -180,7 +180,7 @@ void fail_superseded_job(State& state, Job& job, const std::string& message) {
 
 bool has_exportable_receipt(const Job& job) {
   const auto export_write = job.storage.writes.lower_bound({StorageKind::kExport, 0});
-  // In a stopped job, a rollback never ends, so the tasks below it get no receipt.
+  // In a job that runs no more tasks, a rollback never ends, so the tasks below it get no receipt.
   return job.counts.pending_receipt_count > 0 &&
          (job.counts.stale_task_count == 0 || export_write != job.storage.writes.end());
 }

@@ -442,7 +442,7 @@ void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids) {
     const uint32_t max_failed_tasks = job->graph->get_max_failed_tasks();
     const std::string submit_error = job->totals.submit_error();
     if (job->counts.open_task_count == 0 && job->counts.pending_result_count == 0 && submit_error.empty()) {
-      if (job->counts.pending_receipt_count > 0) continue;
+      if (has_exportable_receipt(*job)) continue;
       const bool has_failed =
           !job->journaled.errors.empty() || job->counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0;
       has_failed ? fail_job(state, *job) : end_job(state, *job, "finished");

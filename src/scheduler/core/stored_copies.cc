@@ -145,7 +145,11 @@ bool can_download_stored_copy(const State& state, const Job& job, ObjectIndex ob
 }
 
 bool awaits_delivery(const State& state, const Job& job, ObjectIndex object) {
-  return job.is_pending_result(object) && job.objects[object].is_available && job.has_collector(state.now);
+  if (!job.is_pending_result(object) || !job.objects[object].is_available) return false;
+  if (!job.exports_results()) return job.has_collector(state.now);
+  // An export needs all results of its task, and the rerun for a lost one may need this one's space.
+  return std::ranges::none_of(job.get_outputs(job.graph->get_producer(object)),
+                              [&](ObjectIndex output) { return job.is_pending_result(output) && job.is_lost(output); });
 }
 
 bool request_stored_copy(State& state, Job& job, ObjectIndex object) {

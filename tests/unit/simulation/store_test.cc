@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "job/job_file.h"
+#include "simulation/hold_scenario.h"
 #include "simulation/random_scenario.h"
 #include "simulation/simulation.h"
 #include "simulation/store_scenario.h"
@@ -17,6 +18,23 @@ TEST(StoreTest, CollectorGetsResultThatOnlyTheStoreHas) {
     add_storage(scenario, /*exports_results=*/false);
     EXPECT_EQ(run_simulation(scenario).violation, "") << "seed=" << seed;
   }
+}
+
+// In these seeds a task loses one of its results, and the rerun needs the space of the others on the only disk.
+TEST(StoreTest, ResultIsSpilledWhileItsExportWaitsForALostOne) {
+  for (const uint64_t seed : {62018443, 62014860, 62016075, 62016606}) {
+    Scenario scenario = generate_random_scenario(seed, std::nullopt);
+    add_storage(scenario, /*exports_results=*/true);
+    EXPECT_EQ(run_simulation(scenario).violation, "") << "seed=" << seed;
+  }
+}
+
+// In this seed a task fails during its rollback, so a check below it never gets a receipt.
+TEST(StoreTest, JobEndsWithoutAReceiptThatCannotBeExported) {
+  Scenario scenario = generate_random_scenario(62123077, std::nullopt, {false, /*has_optional_outputs=*/true});
+  add_held_jobs(scenario);
+  add_storage(scenario, /*exports_results=*/true);
+  EXPECT_EQ(run_simulation(scenario).violation, "");
 }
 
 // 60 tasks of 2 s write 600 MB for 10 joint tasks, on four workers with one CPU each.
