@@ -64,3 +64,13 @@ Real nights that ran six at a time, beside one or two simulations, were worse th
 The earlier 1.22 of `spot`, with five nights at a time, may have had the same cause. The other nights were not repeated, and 0.5.0 did not run beside these.
 
 Three simulations of `biobank` with 200,000 tasks did not end within their limit of 470 s on the crowded machine. One with 2 million tasks on 1,000 workers had not ended after two hours on one core, in 5 GB of memory.
+
+## The biobank batch at its full size
+
+`bench/run_fleet.py biobank --store --simulator PROGRAM --cpus 32 --seed 401` ran once per size at `6b97651f`, before the changes above. The generator was `generate_night.py --cohorts N`.
+The job lasts 13.6 simulated hours, not the target's five days. The larger simulation took 126 minutes and 5.2 GiB.
+
+| Cohorts | Workers | Over the bound | Repeated work | Bytes moved per byte |
+|--:|--:|--:|--:|--:|
+| 5,000 | 100 | 1.08 | 2.9% | 1.39 |
+| 50,000 | 1,000 | 1.08 | 2.2% | 1.24 |

@@ -45,6 +45,18 @@ A seed with \* was sorted by its faults and last messages, and not traced. The n
 | Checker | 60017803 | A task was done on two reported copies, and a restored disk's Hello removed one later in that turn |
 | Checker | 61906204 | A pause delayed a drain's signal beyond the time for which the checker counts the worker as unhealthy |
 
+## Two fixes after the run
+
+Both concern only jobs with a results URL.
+
+| Hang | Cause | Fix |
+|---|---|---|
+| 62123077 | A task failed during its rollback, so a finished check below it could never get a receipt. A job without open tasks waited for every receipt | It waits only for those that can be exported, as a stopped job already did |
+| 62018443 and three more | A result that waits for its export is not spilled. But the export waited for a lost sibling, whose rerun needed that space | A result does not await its delivery while a sibling is lost |
+
+The five seeds are now tests in `store_test.cc`, and hung without the fixes. The three modes with `--exports` then ran 50,000 seeds each, from 62,000,000, 62,100,000 and 62,200,000.
+Only 62122099 and 62217639 failed, as before. The other modes were not run again, and nobody has reviewed these two fixes.
+
 ## Failing seeds before the final code
 
 Each test of a fix failed without it. A seed may pass on a later commit, which gives it a new history.
