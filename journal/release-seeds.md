@@ -55,7 +55,11 @@ Both concern only jobs with a results URL.
 | 62018443 and three more | A result that waits for its export is not spilled. But the export waited for a lost sibling, whose rerun needed that space | A result does not await its delivery while a sibling is lost |
 
 The five seeds are now tests in `store_test.cc`, and hung without the fixes. The three modes with `--exports` then ran 50,000 seeds each, from 62,000,000, 62,100,000 and 62,200,000.
-Only 62122099 and 62217639 failed, as before. The other modes were not run again, and nobody has reviewed these two fixes.
+Only 62122099 and 62217639 failed, as before. The other modes were not run again.
+
+A reviewer (a model) then ran 86 jobs in a bucket under 572 faults, without a loss or a wrong result. Two reruns on tight disks counted as needless, because `bucket_chaos.py` does not set
+`has_tight_disks`. The review also found that the second fix makes `spill_replicas` quadratic in the results of one task (6.3 CPU seconds instead of 0.2 for 18,000), that the first misses the loss of an exporting worker,
+and that an export opens all results of its task at once. All three are among the known issues.
 
 ## Failing seeds before the final code
 
