@@ -11,7 +11,7 @@
 
 namespace handoff {
 
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 // A worker that does not know the lease yet is silent for this long after its Hello.
 inline constexpr TimeUs kWelcomeTimeoutUs = 10 * kSecond;
 

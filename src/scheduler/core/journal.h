@@ -10,7 +10,7 @@
 
 namespace handoff {
 
-inline constexpr uint32_t kJournalRecordVersion = 5;
+inline constexpr uint32_t kJournalRecordVersion = 6;
 
 // Appends a record to this turn's batch and applies it. A record that starts a job takes over `prepared_job`. A record
 // that ends, releases or removes a job invalidates references to it.
