@@ -116,22 +116,28 @@ std::string get_temporary_prefix(const fs::path& path) {
   return fmt::format(".partial-{:016x}-", hash_bytes(path.filename().native()).low);
 }
 
+enum class PublishMode { kCreate, kReplace, kReplacePrivately };
+
 // remove_upload removes an empty directory, and may do so between the two steps.
-absl::StatusOr<FileDescriptor> create_with_directories(const fs::path& path) {
+absl::StatusOr<FileDescriptor> create_with_directories(const fs::path& path, bool is_private) {
   constexpr int kMaxAttemptCount = 10;
   for (int attempt_count = 1;; ++attempt_count) {
-    HANDOFF_RETURN_IF_ERROR(make_synced_directories(path.parent_path()));
-    absl::StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, kUserFileMode);
+    HANDOFF_RETURN_IF_ERROR(
+        make_synced_directories(path.parent_path(), is_private ? kPrivateDirectoryMode : kUserDirectoryMode));
+    absl::StatusOr<FileDescriptor> file =
+        open_file(path, O_WRONLY | O_CREAT | O_EXCL, is_private ? kPrivateFileMode : kUserFileMode);
     if (get_errno(file.status()) != ENOENT || attempt_count == kMaxAttemptCount) return file;
   }
 }
 
 // Calls `write_contents` for a temporary file beside `url`, and then renames or links it.
-absl::Status publish_file(std::string_view url, bool replaces, absl::FunctionRef<absl::Status(int)> write_contents) {
+absl::Status publish_file(std::string_view url, PublishMode mode, absl::FunctionRef<absl::Status(int)> write_contents) {
+  const bool replaces = mode != PublishMode::kCreate;
   HANDOFF_ASSIGN_OR_RETURN(const fs::path path, parse_path(url));
   const fs::path temporary_path = path.parent_path() / (get_temporary_prefix(path) + generate_random_hex(8));
   const absl::Status status = [&] {
-    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, create_with_directories(temporary_path));
+    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file,
+                             create_with_directories(temporary_path, mode == PublishMode::kReplacePrivately));
     HANDOFF_RETURN_IF_ERROR(write_contents(file.get()));
     HANDOFF_RETURN_IF_ERROR(sync_and_close_file(std::move(file)));
     if ((replaces ? ::rename : ::link)(temporary_path.c_str(), path.c_str()) != 0) {
@@ -185,11 +191,11 @@ absl::Status convert_write_error(const absl::Status& status, std::string_view ur
   return absl::IsNotFound(converted) ? replace_code(converted, absl::StatusCode::kPermissionDenied) : converted;
 }
 
-absl::Status make_synced_directories(const fs::path& directory) {
-  int result = ::mkdir(directory.c_str(), kUserDirectoryMode);
+absl::Status make_synced_directories(const fs::path& directory, mode_t mode) {
+  int result = ::mkdir(directory.c_str(), mode);
   if (result != 0 && errno == ENOENT && directory.has_relative_path()) {
     HANDOFF_RETURN_IF_ERROR(make_synced_directories(directory.parent_path()));
-    result = ::mkdir(directory.c_str(), kUserDirectoryMode);
+    result = ::mkdir(directory.c_str(), mode);
   }
   if (result == 0) return sync_directory(directory.parent_path());
   return errno == EEXIST ? absl::OkStatus() : make_errno_status(errno, "mkdir " + directory.native());
@@ -249,16 +255,17 @@ absl::StatusOr<ObjectInfo> FileStorage::download_object(std::string_view url, co
 }
 
 absl::Status FileStorage::upload_file(std::string_view url, int descriptor, const FileDigest& expected_digest) {
-  return publish_file(url, true,
+  return publish_file(url, PublishMode::kReplacePrivately,
                       [&](int target) { return copy_verified_file(url, descriptor, expected_digest, target); });
 }
 
 absl::Status FileStorage::write_object(std::string_view url, std::string_view contents) {
-  return publish_file(url, true, [&](int target) { return write_all(target, contents); });
+  return publish_file(url, PublishMode::kReplace, [&](int target) { return write_all(target, contents); });
 }
 
 absl::Status FileStorage::create_object(std::string_view url, std::string_view contents) {
-  const absl::Status status = publish_file(url, false, [&](int target) { return write_all(target, contents); });
+  const absl::Status status =
+      publish_file(url, PublishMode::kCreate, [&](int target) { return write_all(target, contents); });
   // NFS reports EEXIST for a link whose first reply was lost.
   return absl::IsAlreadyExists(status) ? check_own_contents(url, contents) : status;
 }

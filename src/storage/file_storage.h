@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "base/file.h"
 #include "storage/storage.h"
 
 namespace handoff {
@@ -28,8 +29,9 @@ absl::Status convert_file_error(const absl::Status& status, std::string_view url
 // Likewise for a write, for which a directory that is missing or is a file is a refusal.
 absl::Status convert_write_error(const absl::Status& status, std::string_view url);
 
-// Creates `directory` and its missing ancestors with the permissions of the umask, and syncs the new entries.
-absl::Status make_synced_directories(const std::filesystem::path& directory);
+// Creates `directory` with `mode` and its missing ancestors with the permissions of the umask, and syncs the new
+// entries.
+absl::Status make_synced_directories(const std::filesystem::path& directory, mode_t mode = kUserDirectoryMode);
 
 // Writes the bytes of an upload to `target_descriptor`, without a sync.
 absl::Status copy_verified_file(std::string_view url, int descriptor, const FileDigest& expected_digest,

@@ -80,7 +80,8 @@ class Storage {
                                                      ByteSink sink) = 0;
 
   // Atomically creates or replaces `url` with the regular file `descriptor`, whose offset is neither used nor changed.
-  // The object appears only if the bytes have `expected_digest`. A success is durable.
+  // The object appears only if the bytes have `expected_digest`. A success is durable. This writes stored copies, so a
+  // file, and its parent directory if that is new, are private to the user.
   virtual absl::Status upload_file(std::string_view url, int descriptor, const FileDigest& expected_digest) = 0;
 
   // Atomically and durably creates or replaces a small object.

@@ -88,3 +88,28 @@ def test_results_follow_the_umask_of_the_collector(cluster, results, umask):
     expected_modes = dict.fromkeys(["..", ".", "tree", "tree/sub", "tree/true"], 0o777 & ~umask)
     expected_modes |= dict.fromkeys(["file", "tree/sub/file"], 0o666 & ~umask)
     assert {name: get_mode(results / "task" / name) for name in expected_modes} == expected_modes
+
+
+@pytest.mark.parametrize("is_default_store", [False, True])
+def test_copies_in_a_file_store_are_private(cluster, results, tmp_path, is_default_store):
+    for worker in list(cluster.workers.values())[1:]:
+        cluster.run("worker", "drain", worker.name, "--wait")
+    store = results / ".handoff/store" if is_default_store else tmp_path / "store"
+    job = [
+        {} if is_default_store else {"store": f"file://{store}"},
+        {"name": "first", "command": "echo private > out/x", "outputs": ["x"], "rerun": "never"},
+        {
+            "name": "second",
+            "command": f"{make_wait_command(tmp_path / 'release')}; echo public > out/x",
+            "inputs": ["first/x"],
+            "outputs": ["x"],
+            "results": ["x"],
+        },
+    ]
+    job_id = cluster.submit(job, "--results", f"file://{results}")
+    wait_until(lambda: cluster.get_status(job_id)["bytes_in_store"] > 0)
+    [copy] = store.glob("*/*")
+    assert [get_mode(path) for path in (store, copy.parent, copy)] == [0o777, 0o700, 0o600]
+    (tmp_path / "release").touch()
+    cluster.run("wait", job_id)
+    assert get_mode(results / "second/x") == 0o666
