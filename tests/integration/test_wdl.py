@@ -406,7 +406,7 @@ def test_missing_required_output_fails_call(tmp_path):
         ("", 'disks: "/scratch 1 GiB"', {}, 'main.wdl:3: disks="/scratch 1 GiB" has a mount point'),
         ('call t as u { input: file = "absent" }', "", {}, "main.wdl:2: input of call main.u: path='absent'"),
         ("call t as u", "", {}, "main.wdl:3: the required input main.u.file has no value"),
-        ('Array[String] s = prefix("-", [[1]])', "", {}, "main.wdl:2: prefix() needs an array of a primitive type"),
+        ('Array[String] s = prefix("-", [[1]])', "", {}, "main.wdl:2: Expected Array[String] instead of Array[Array"),
         ("File f = write_json({1: 2})", "", {}, "main.wdl:2: cannot evaluate File f"),
         (
             "scatter (i in range(200000)) { scatter (x in read_lines(echo.out)) { Int y = 1 } }",
