@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import subprocess
 from typing import Any
 
@@ -24,15 +25,14 @@ from handoff.wdl.messages import (
 )
 from handoff.wdl.sandbox import Sandbox, describe_errors, is_within
 from handoff.wdl.terms import WorkflowError, list_paths
+from handoff.wdl.values import select_float_format
 
 # The runner's interpreter counts toward the task's memory limit.
 RUNNER_MEMORY_BYTES = 128 << 20
 # The first that a task has decides which exit codes are allowed.
 EXIT_CODE_ATTRIBUTES = ("returnCodes", "return_codes", "continueOnReturnCode")
 # The specification defines glob() by the expansion and the order of Bash. A dangling link fails as an output.
-_GLOB_SCRIPT = (
-    'IFS=; for path in $1; do if [[ -f $path || -L $path && ! -e $path ]]; then printf "%s\\0" "$path"; fi; done'
-)
+_GLOB_SCRIPT = 'for path in {}; do if [[ -f $path || -L $path && ! -e $path ]]; then printf "%s\\0" "$path"; fi; done'
 
 
 class ExitCodeError(Exception):
@@ -41,6 +41,16 @@ class ExitCodeError(Exception):
     def __init__(self, exit_code: int) -> None:
         super().__init__(f"command: exit_code={exit_code}")
         self.exit_code = exit_code
+
+
+def _quote_pattern(pattern: str) -> str:
+    """Returns a word of Bash in which only wildcards, braces and backslashes have a meaning."""
+
+    def quote_character(match: re.Match[str]) -> str:
+        character = match[0][-1]
+        return "'\n'" if character == "\n" else f"\\{character}"
+
+    return re.sub(r"(?s)\\.|[^\w*?\[\]{},!^=:./-]", quote_character, pattern)
 
 
 def _drop_missing_files(value: Value.Base, wdl_type: Type.Base, files: FileAccess) -> Value.Base:
@@ -94,7 +104,7 @@ class CallRunner:
         self._environment: Env.Bindings[Value.Base] = Env.Bindings()
         self._work_directory = f"{sandbox.visible_root}/work"
         self._files = _TaskFiles(sandbox)
-        self._library = Library(request.wdl_version, self._files)
+        self._library = Library(self._files)
         self._library._override_static("stdout", lambda: Value.File(f"{sandbox.visible_root}/stdout"))
         self._library._override_static("stderr", lambda: Value.File(f"{sandbox.visible_root}/stderr"))
         self._library._override_static("glob", self._expand_glob)
@@ -105,6 +115,7 @@ class CallRunner:
         for name, term in self._action.inputs.items():
             with describe_errors(f"declaration {name}"):
                 arguments[name] = self._sandbox.evaluate_term(term)
+        select_float_format(self._definition.wdl_version)
         for declaration in self._definition.declarations:
             with describe_errors(f"declaration {declaration.name}"):
                 value = self._evaluate_input(declaration, arguments.get(declaration.name))
@@ -147,7 +158,10 @@ class CallRunner:
         accepts_any_code = allowed is True or allowed == "*"
         if not accepts_any_code and exit_code not in (allowed if isinstance(allowed, list) else [allowed]):
             raise ExitCodeError(exit_code)
-        if self._evaluate_attribute("failOnStderr") is True and os.path.getsize("stderr") > 0:
+        fails_on_stderr = self._evaluate_attribute("failOnStderr")
+        if (text := str(fails_on_stderr or False).lower()) not in ("true", "false"):
+            raise WorkflowError(f"failOnStderr={fails_on_stderr!r} is not a Boolean")
+        if text == "true" and os.path.getsize("stderr") > 0:
             raise WorkflowError("stderr is not empty, and failOnStderr=true")
 
     def _translate_links(self) -> None:
@@ -161,11 +175,14 @@ class CallRunner:
     def _expand_glob(self, pattern: Value.String) -> Value.Array:
         sandbox = self._sandbox
         relative_pattern = pattern.value.removeprefix(f"{self._work_directory}/")
-        if sandbox.has_container and relative_pattern.startswith("/"):
-            raise WorkflowError(f"pattern={pattern.value!r} leads out of the call's directory")
+        if sandbox.has_container:
+            if relative_pattern.startswith("/"):
+                raise WorkflowError(f"pattern={pattern.value!r} leads out of the call's directory")
+            # Raises for a link to a directory that only the container had.
+            self._files.get_readable_path(os.path.dirname(re.split(r"[*?[{]", relative_pattern)[0]))
         # A container does not get the worker's locale, which would change the order.
-        script = "LC_ALL=C; " * sandbox.has_container + _GLOB_SCRIPT
-        text = subprocess.check_output(["bash", "-c", script, "glob", relative_pattern], cwd="work")
+        script = "LC_ALL=C; " * sandbox.has_container + _GLOB_SCRIPT.format(_quote_pattern(relative_pattern))
+        text = subprocess.check_output(["bash", "-c", script], cwd="work")
         return Value.Array(Type.File(), [Value.File(os.fsdecode(path)) for path in text.split(b"\0")[:-1]])
 
     def _get_relative_path(self, visible_path: str) -> str:

@@ -30,6 +30,16 @@ fi
 """
 
 
+def restore_locale_variable() -> None:
+    """In the C locale, Python sets LC_CTYPE at its start (PEP 538). A child process must get the original value."""
+    if os.environ.get("LC_CTYPE") in ("C.UTF-8", "C.utf8", "UTF-8"):
+        del os.environ["LC_CTYPE"]
+        with open("/proc/self/environ", "rb") as stream:
+            for entry in stream.read().split(b"\0"):
+                if entry.startswith(b"LC_CTYPE="):
+                    os.environb[b"LC_CTYPE"] = entry.partition(b"=")[2]
+
+
 def _open_fifo(name: str, flags: int) -> int:
     os.mkfifo(f"{name}.fifo")
     return os.open(f"{name}.fifo", flags | os.O_NONBLOCK)

@@ -6,6 +6,7 @@ import argparse
 import contextlib
 import gc
 import glob
+import os
 import signal
 import subprocess
 import sys
@@ -17,11 +18,12 @@ from WDL import Expr, Tree
 
 from handoff.client import Client, HandoffError
 from handoff.job import Job
+from handoff.wdl.command import restore_locale_variable
 from handoff.wdl.compiler import compile_target
 from handoff.wdl.documents import list_calls, load_inputs, load_target
 from handoff.wdl.job_builder import build_job, find_output_dependencies
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE
-from handoff.wdl.outputs import lock_directory_outputs, write_directory_outputs
+from handoff.wdl.outputs import ReplacedFile, format_directory_outputs, lock_directory_outputs
 from handoff.wdl.plan import Plan
 from handoff.wdl.runtime import IMAGE_ATTRIBUTES
 from handoff.wdl.storage import SourceFiles, is_url
@@ -136,19 +138,19 @@ def _run_plan(plan: Plan, directory: Path, arguments: argparse.Namespace) -> int
 def _run_job(plan: Plan, job: Job, location: str, directory: Path, arguments: argparse.Namespace) -> int:
     has_url = is_url(location)
     outputs_path = f"{location}/{WORKFLOW_OUTPUTS_FILE}"
+    if not has_url and not arguments.resume and os.path.lexists(outputs_path):
+        raise WorkflowError(f"{outputs_path} exists already; pass --resume, which keeps a backup of what it replaces")
     # The file must never describe results that a later run has replaced in part. A refusal replaces none.
-    earlier_outputs = None if has_url or not Path(outputs_path).exists() else Path(outputs_path).read_bytes()
-    if earlier_outputs is not None:
-        Path(outputs_path).unlink()
+    outputs_file = None if has_url else ReplacedFile(location, WORKFLOW_OUTPUTS_FILE)
     exit_code = _start_job(job, directory / "job.jsonl", arguments) if has_url or plan.calls or plan.splits else 0
-    if exit_code == _INVALID_EXIT_CODE and earlier_outputs is not None:
-        Path(outputs_path).write_bytes(earlier_outputs)
+    if exit_code == _INVALID_EXIT_CODE and outputs_file:
+        outputs_file.restore_backup()
     if exit_code or arguments.command == "submit":
         return exit_code
     try:
-        if not has_url:
+        if outputs_file:
             file_outputs = find_output_dependencies(plan).file_outputs
-            write_directory_outputs(plan.outputs, plan.wdl_version, file_outputs, location, str(directory))
+            outputs_file.write_contents(format_directory_outputs(plan.outputs, file_outputs, location, str(directory)))
     except (WorkflowError, OSError) as error:
         print(f"handoff-wdl: {error}", file=sys.stderr)
         return _FAILED_EXIT_CODE
@@ -180,6 +182,7 @@ def _run_command(arguments: argparse.Namespace, directory: Path) -> int:
 
 def run_command_line() -> int:
     arguments = _parse_arguments()
+    restore_locale_variable()
     # Nearly all objects live until the exit, so collections would only take time.
     gc.disable()
     try:

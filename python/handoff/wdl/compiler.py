@@ -34,6 +34,7 @@ from handoff.wdl.terms import (
     contains_files,
     list_identifiers,
 )
+from handoff.wdl.values import select_float_format
 
 _MAX_TASK_COUNT = 12_000_000
 
@@ -305,7 +306,8 @@ def compile_target(
 ) -> Plan:
     """Raises WorkflowError for whatever cannot run. The plan refers to no file that is written to `files`."""
     plan = Plan(target.name, target.effective_wdl_version)
-    compilation = _Compilation(plan, Library(plan.wdl_version, files), max_scatter, uses_containers)
+    select_float_format(plan.wdl_version)
+    compilation = _Compilation(plan, Library(files), max_scatter, uses_containers)
     inputs: dict[str, Term] = {name: Constant(value) for name, value in input_values.items()}
     scope = _Scope(compilation, Context(target.name), target, inputs, None)
     outputs: dict[str, Term] = {}

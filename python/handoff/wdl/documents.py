@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import io
 import json
 import os
 import re
@@ -82,10 +83,10 @@ def _describe_load_error(error: BaseException) -> str:
 
 def _check_expressions(node: Any, source_lines: list[str]) -> None:
     """Rejects what miniwdl's type check lets pass. It reads 010 as decimal, and WDL 1.0 as octal."""
-    if isinstance(node, Expr.Apply) and node.function_name in ("prefix", "suffix", "quote", "squote", "sep"):
-        array_type = node.arguments[-1].type
-        if isinstance(array_type, Type.Array) and any(array_type.item_type.parameters):
-            raise make_error(node, f"{node.function_name}() needs an array of a primitive type, and got {array_type}")
+    if isinstance(node, Expr.Placeholder):
+        wdl_type = node.expr.type
+        if any((wdl_type.item_type if isinstance(wdl_type, Type.Array) else wdl_type).parameters):
+            raise make_error(node, f"a placeholder cannot turn a value of type {wdl_type} into a String")
     if isinstance(node, Expr.Int) and re.match(r"[-+]?0\d", source_lines[node.pos.line - 1][node.pos.column - 1 :]):
         raise make_error(node, "an Int literal with a leading zero is not supported")
     for child in node.children:
@@ -103,7 +104,7 @@ def _check_document(document: Tree.Document) -> None:
 
 
 def _load_document(path: str) -> Tree.Document:
-    texts_by_url: dict[str, str] = {}
+    contents_by_url: dict[str, bytes] = {}
     versions: set[str] = set()
 
     async def read_source(uri: str, search_path: list[str], importer: Tree.Document | None) -> Tree.ReadSourceResult:
@@ -111,14 +112,13 @@ def _load_document(path: str) -> Tree.Document:
             scheme, _, base = importer.pos.abspath.partition("://")
             uri = scheme + urllib.parse.urljoin(f"http://{base}", uri).removeprefix("http")
         if not is_url(uri):
-            source = await WDL.read_source_default(uri, search_path, importer)
-        else:
-            if uri not in texts_by_url:
-                texts_by_url[uri] = read_url(uri).decode()
-            source = Tree.ReadSourceResult(texts_by_url[uri], uri)
-        source = source._replace(source_text=source.source_text.removeprefix("\ufeff"))
-        versions.update(re.findall(r"^\s*version\s+(\S+)", source.source_text, re.MULTILINE)[:1])
-        return source
+            uri = await WDL.resolve_file_import(uri, search_path, importer)
+        elif uri not in contents_by_url:
+            contents_by_url[uri] = read_url(uri)
+        contents = contents_by_url[uri] if is_url(uri) else Path(uri).read_bytes()
+        text = io.TextIOWrapper(io.BytesIO(contents), encoding="utf-8-sig").read()
+        versions.update(re.findall(r"^\s*version\s+(\S+)", text, re.MULTILINE)[:1])
+        return Tree.ReadSourceResult(text, uri)
 
     try:
         return WDL.load(path, read_source=read_source)
@@ -161,7 +161,10 @@ def _parse_inputs(text: bytes) -> Any:
         key_lists.append([key for key, _ in members])
         return dict(members)
 
-    entries = json.loads(text, object_pairs_hook=make_object)
+    def refuse_constant(name: str) -> None:
+        raise ValueError(f"{name} is not a number of JSON")
+
+    entries = json.loads(text, object_pairs_hook=make_object, parse_constant=refuse_constant)
     for keys in key_lists:
         for key, count in Counter(keys).items():
             if count > 1 and not (keys is key_lists[-1] and key.startswith("#")):

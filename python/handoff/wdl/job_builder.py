@@ -69,6 +69,7 @@ def _make_definition(task: Tree.Task, has_unknown_memory: bool) -> TaskDefinitio
         command=task.command,
         outputs=_sort_declarations(task.outputs),
         runtime={name: task.runtime[name] for name in names if name in task.runtime},
+        wdl_version=task.effective_wdl_version,
     )
 
 

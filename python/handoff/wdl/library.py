@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import hashlib
 import io
-import math
 import os
 import re
 from collections.abc import Callable
@@ -12,6 +11,8 @@ from functools import lru_cache
 from typing import IO, Any
 
 from WDL import Expr, StdLib, Type, Value
+
+from handoff.wdl.values import parse_float, parse_integer
 
 # Outside a task, the value of a File that a call has written starts with this.
 CALL_FILE_PREFIX = "/handoff-call/"
@@ -59,27 +60,6 @@ def parse_size(value: Any) -> int:
     return int(float(match[1]) * _get_unit_size(match[2] or "B"))
 
 
-def _parse_integer(text: str) -> Value.Int:
-    text = text.strip()
-    if re.fullmatch(r"[-+]?0[0-9]+", text):
-        raise ValueError(f"text={text!r} has a leading zero, so it may be octal or decimal")
-    if (
-        not re.fullmatch(r"(?i)[-+]?([0-9]+|0x[0-9a-f]+|0o[0-7]+|0b[01]+)", text)
-        or not -(2**63) <= int(text, 0) < 2**63
-    ):
-        raise ValueError(f"text={text[:100]!r} is not an Int")
-    return Value.Int(int(text, 0))
-
-
-def _parse_float(text: str) -> Value.Float:
-    text = text.strip()
-    if re.fullmatch(r"(?i)[-+]?(0[0-9]+|0[xob]\w+)", text):
-        return Value.Float(float(_parse_integer(text).value))
-    if not re.fullmatch(r"(?i)[-+]?([0-9]+\.?[0-9]*|\.[0-9]+)(e[-+]?[0-9]+)?", text) or math.isinf(float(text)):
-        raise ValueError(f"text={text[:100]!r} is not a Float")
-    return Value.Float(float(text))
-
-
 def _divide_numbers(left: Any, right: Any) -> Any:
     """miniwdl rounds every quotient down, even that of two Floats."""
     if isinstance(left, float):
@@ -91,37 +71,17 @@ def _compute_remainder(left: Value.Int, right: Value.Int) -> Value.Int:
     return Value.Int(left.value - right.value * _divide_numbers(left.value, right.value))
 
 
+def _get_basename(path: Value.String, suffix: Value.Base | None = None) -> Value.String:
+    """miniwdl removes the whole name for an empty `suffix`."""
+    return Value.String(os.path.basename(path.value).removesuffix((suffix and suffix.value) or ""))
+
+
 def _check_json_keys(value: Value.Base) -> Value.Base:
     if isinstance(value, Value.Map) and not all(isinstance(key, Value.String) for key, _ in value.value):
         raise ValueError(f"JSON needs String keys, and the value is of type {value.type}")
     for child in value.children:
         _check_json_keys(child)
     return value
-
-
-def _coerce_null(value: Value.Null, desired_type: Type.Base | None = None) -> Value.Base:
-    """miniwdl turns None into an empty String, which WDL 1.0's lenient type check would let reach a command."""
-    if desired_type and not desired_type.optional and not isinstance(desired_type, Type.Any):
-        raise ValueError(f"None is not of type {desired_type}")
-    return value
-
-
-def _coerce_string(value: Value.String, desired_type: Type.Base | None = None) -> Value.Base:
-    """miniwdl follows Python's syntax of numbers."""
-    if isinstance(desired_type, Type.Int | Type.Float):
-        return _parse_integer(value.value) if isinstance(desired_type, Type.Int) else _parse_float(value.value)
-    return _coerce_string_in_miniwdl(value, desired_type)
-
-
-def _set_expression(value: Value.Base, expression: Expr.Base) -> None:
-    """miniwdl also marks each item, so every use of an array in a scatter would take time linear in its length."""
-    value._expr = expression
-
-
-_coerce_string_in_miniwdl = Value.String.coerce
-Value.String.coerce = _coerce_string  # type: ignore[assignment]
-Value.Null.coerce = _coerce_null  # type: ignore[assignment]
-Value.Base.expr = property(vars(Value.Base)["expr"].fget, _set_expression)  # type: ignore[assignment]
 
 
 class FileAccess:
@@ -176,18 +136,21 @@ class _SizeFunction(StdLib.EagerFunction):
 
 
 class Library(StdLib.TaskOutputs):
-    def __init__(self, wdl_version: str, files: FileAccess) -> None:
-        super().__init__(wdl_version, files.write_directory)  # type: ignore[no-untyped-call]
+    """Has the functions of WDL 1.1. The type check has limited each document to those of its own version."""
+
+    def __init__(self, files: FileAccess) -> None:
+        super().__init__("1.1", files.write_directory)  # type: ignore[no-untyped-call]
         self.files = files
         self._div = StdLib._ArithmeticOperator("/", _divide_numbers)
         self._override_static("_rem", _compute_remainder)
         self._override_static("read_string", self._read_string)
-        self._override_static("read_int", lambda file: _parse_integer(self._read_string(file).value))
-        self._override_static("read_float", lambda file: _parse_float(self._read_string(file).value))
+        self._override_static("read_int", lambda file: parse_integer(self._read_string(file).value))
+        self._override_static("read_float", lambda file: parse_float(self._read_string(file).value))
         write_json = vars(self)["write_json"].F
         self._override_static("write_json", lambda value: write_json(_check_json_keys(value)))
         for name in ("write_lines", "write_tsv", "write_map", "write_json"):
             setattr(self, name, _WriteFunction(getattr(self, name), files))
+        self._override_static("basename", _get_basename)
         vars(self)["size"] = _SizeFunction(files)
 
     def _read_string(self, file: Value.File) -> Value.String:

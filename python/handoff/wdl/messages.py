@@ -36,6 +36,7 @@ class TaskDefinition(NamedTuple):
     command: Expr.Base
     outputs: list[Declaration]
     runtime: dict[str, Expr.Base]
+    wdl_version: str
 
 
 class CallAction(NamedTuple):

@@ -6,6 +6,7 @@ import contextlib
 import fcntl
 import json
 import os
+import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -28,6 +29,50 @@ def _format_outputs(outputs: dict[str, Term], library: Library, records: Records
             values[name] = rewrite_texts(value, translate_text).json
             check_text(json.dumps(values[name]))
     return (json.dumps(values, indent=2) + "\n").encode()
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class ReplacedFile:
+    """Moves what is at `name` in the results `directory` to the backups that `handoff` keeps there."""
+
+    def __init__(self, directory: str, name: str) -> None:
+        self._path = Path(directory, name)
+        self._backup_path = Path(directory, ".handoff/replaced", secrets.token_hex(8), name)
+        self._backup_directories = [path for path in self._backup_path.parents if path.is_relative_to(directory)]
+        if os.path.lexists(self._path):
+            self._backup_path.parent.mkdir(parents=True)
+            self._path.rename(self._backup_path)
+            for path in self._backup_directories:
+                _sync_path(path)
+
+    def restore_backup(self) -> None:
+        if os.path.lexists(self._backup_path):
+            self._backup_path.rename(self._path)
+            self._remove_empty_directories()
+
+    def write_contents(self, contents: bytes) -> None:
+        """Creates the file atomically and durably. A backup with the same `contents` is removed."""
+        partial_path = self._path.with_name(f".{self._path.name}.partial")
+        self._path.parent.mkdir(exist_ok=True)
+        partial_path.write_bytes(contents)
+        _sync_path(partial_path)
+        partial_path.replace(self._path)
+        _sync_path(self._path.parent)
+        if self._backup_path.is_file() and self._backup_path.read_bytes() == contents:
+            self._backup_path.unlink()
+            self._remove_empty_directories()
+
+    def _remove_empty_directories(self) -> None:
+        """Stops below .handoff/replaced, which a collector may be using."""
+        for path in self._backup_directories[:-3]:
+            path.rmdir()
 
 
 class _DirectoryFiles(SourceFiles):
@@ -57,11 +102,7 @@ def lock_directory_outputs(directory: str) -> Iterator[None]:
     os.makedirs(directory, exist_ok=True)
     # The collector syncs only the directories that it creates itself.
     for path in missing_paths:
-        descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        _sync_path(path.parent)
     with open(f"{directory}/.{WORKFLOW_OUTPUTS_FILE}.lock", "ab") as stream:
         try:
             fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -70,19 +111,16 @@ def lock_directory_outputs(directory: str) -> Iterator[None]:
         yield
 
 
-def write_directory_outputs(
-    outputs: dict[str, Term], wdl_version: str, file_outputs: set[str], directory: str, download_directory: str
-) -> None:
-    """`directory` is absolute, and has the results of the job, which include `file_outputs`.
+def format_directory_outputs(
+    outputs: dict[str, Term], file_outputs: set[str], directory: str, download_directory: str
+) -> bytes:
+    """Returns outputs.json. `directory` is absolute, and has the results of the job, which include `file_outputs`.
 
     Requires lock_directory_outputs.
     """
     records = Records(directory)
-    library = Library(wdl_version, _DirectoryFiles(directory, download_directory, records, file_outputs))
-    contents = _format_outputs(outputs, library, records)
-    with open(partial_path := f"{directory}/.{WORKFLOW_OUTPUTS_FILE}.partial", "wb") as stream:
-        stream.write(contents)
-    os.replace(partial_path, f"{directory}/{WORKFLOW_OUTPUTS_FILE}")
+    library = Library(_DirectoryFiles(directory, download_directory, records, file_outputs))
+    return _format_outputs(outputs, library, records)
 
 
 class _UrlFiles(FileAccess):
@@ -109,7 +147,7 @@ class _UrlFiles(FileAccess):
 
 
 def write_url_outputs(request: Request, action: OutputsAction, sandbox: Sandbox) -> None:
-    library = Library(request.wdl_version, _UrlFiles(request.task_name, action, sandbox))
+    library = Library(_UrlFiles(request.task_name, action, sandbox))
     contents = _format_outputs(action.outputs, library, sandbox.records)
     with open(f"out/{WORKFLOW_OUTPUTS_FILE}", "wb") as stream:
         stream.write(contents)

@@ -8,6 +8,7 @@ import sys
 from WDL import Value
 
 from handoff.wdl.call_runner import CallRunner, ExitCodeError
+from handoff.wdl.command import restore_locale_variable
 from handoff.wdl.messages import (
     LAUNCH_SCRIPT,
     LENGTH_OUTPUT,
@@ -24,6 +25,7 @@ from handoff.wdl.messages import (
 )
 from handoff.wdl.sandbox import Sandbox
 from handoff.wdl.terms import EVALUATION_ERRORS, WorkflowError, describe_error, list_paths
+from handoff.wdl.values import select_float_format
 
 
 def _write_item(task_name: str, name: str, item: Value.Base, action: SplitAction, sandbox: Sandbox) -> None:
@@ -59,6 +61,8 @@ def _split_array(task_name: str, action: SplitAction, sandbox: Sandbox) -> None:
 
 
 def _run_request(request: Request, container_arguments: list[str]) -> None:
+    restore_locale_variable()
+    select_float_format(request.wdl_version)
     sandbox = Sandbox(request, has_container=bool(container_arguments))
     for term in request.prerequisites:
         sandbox.evaluate_term(term)

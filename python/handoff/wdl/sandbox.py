@@ -52,7 +52,7 @@ class Sandbox(FileAccess):
         self._moved_paths: dict[str, str] = {}
         self._values_by_stem: dict[str, list[str]] | None = None
         self._linked_paths: set[str] = set()
-        self._library = Library(request.wdl_version, self)
+        self._library = Library(self)
 
     def evaluate_term(self, term: Term) -> Value.Base:
         return evaluate_term(term, self._library, self.records)
