@@ -460,7 +460,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   }
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
-  if (suggestion_format_) job.external_suggestion = suggest_external_table(graph->data_, *suggestion_format_);
+  if (suggestion_format_) job.external_suggestion = suggest_external_table(*graph, *suggestion_format_);
   add_uploads(used_files, graph.get(), &job);
   for (const File& file : files_) {
     if (file.is_import) {

@@ -4,14 +4,14 @@
 
 #include <string>
 
-#include "job/graph_data.h"
+#include "job/job_graph.h"
 #include "job/job_keys.h"
 
 namespace handoff {
 
 // Returns a message with the table and the `inputs` that would declare the paths and URLs in the cells, `env`, commands
-// and wrappers of `data`, in the syntax of `format`. Returns an empty string if there are none. /dev/* and the cells
-// that [files] uses do not count.
-std::string suggest_external_table(const GraphData& data, JobFormat format);
+// and wrappers of `graph`, in the syntax of `format`. Returns an empty string if there are none. /dev/* does not count,
+// and neither does a cell that [files] uses, in the steps that descend from that entry.
+std::string suggest_external_table(const JobGraph& graph, JobFormat format);
 
 }  // namespace handoff

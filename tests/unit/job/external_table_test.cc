@@ -109,9 +109,9 @@ TEST_F(ExternalTableTest, RefusesBadEntries) {
 }
 
 TEST_F(ExternalTableTest, SuggestsEachAbsolutePathOrUrl) {
-  for (const char* command :
-       {"cat /d/ref", "cat ${REF:-/d/ref}", "x --in=/d/ref,y", "x > '/d/ref'", "x -B /d/ref:/d/ref",
-        R"-(python3 -c "open(\"/d/ref\")")-", "cat /d/ref\\\n > out/x", "(/d/ref)"}) {
+  for (const char* command : {"cat /d/ref", "cat ${REF:-/d/ref}", "x --in=/d/ref,y", "x > '/d/ref'",
+                              "x -B /d/ref:/d/ref", R"-(python3 -c "open(\"/d/ref\")")-", "cat /d/ref\\\n > out/x",
+                              "(/d/ref)", "grep -f/d/ref", "grep -wf'/d/ref'", "gatk @/d/ref", "curl -F a=@/d/ref"}) {
     EXPECT_EQ(suggest_table(command), "[external]\nref = \"/d/ref\"\n# In the inputs of a: \"external/ref\"")
         << command;
   }
@@ -120,9 +120,20 @@ TEST_F(ExternalTableTest, SuggestsEachAbsolutePathOrUrl) {
   EXPECT_THAT(suggest_table("get 'https://localhost/ref?token=7'"), testing::Not(HasSubstr("token")));
 }
 
+TEST_F(ExternalTableTest, SuggestsPathsInTheHomeDirectoryWithoutTheirExpansion) {
+  const char* home = std::getenv("HOME");
+  for (const char* command : {"cat ~/d/ref", "cat $HOME/d/ref", R"(cat "${HOME}/d/ref")", R"(cat "$HOME"/d/ref)",
+                              "x -f$HOME/d/ref", "cat ${REF:-$HOME/d/ref}"}) {
+    EXPECT_THAT(suggest_table(command), HasSubstr(fmt::format("ref = \"{}/d/ref\"\n", home ? home : "/HOME")))
+        << command;
+  }
+  EXPECT_THAT(suggest_table("cat //d/ref"), HasSubstr("ref = \"//d/ref\"\n"));
+}
+
 TEST_F(ExternalTableTest, SuggestsNothingForDevicesAndRelativePaths) {
   for (const char* command : {"cat /dev/null in/*/x", "cat \"$d\"/ref ${d}/ref $(pwd)/ref ./ref",
-                              "echo $((4 / 2)) a//b", "awk '/^#/ {print}'", "sed 's/a/b/' in/\"$x\"/y"})
+                              "echo $((4 / 2)) a//b", "awk '/^#/ {print}'", "sed 's/a/b/' in/\"$x\"/y",
+                              "cat a-b/c $MYHOME/x", "awk '$1~/chr/ && $2 ~/^a/'", "jq '.a //empty'", "sed s@/a@b@"})
     EXPECT_EQ(suggest_table(command), "") << command;
 }
 
@@ -137,6 +148,19 @@ TEST_F(ExternalTableTest, SuggestsCellsUnlessFilesUsesThem) {
               EndsWith("]\nREF = \"/ref\"\nurl = \"{url}\"\n# In the inputs of a: \"external/REF\", \"external/url\""));
   load_job("job.toml", job + ", columns = []}");
   EXPECT_EQ(job_.external_suggestion, "");
+}
+
+TEST_F(ExternalTableTest, SuggestsAnUploadedCellForTheStepsThatDoNotDescendFromTheUpload) {
+  write_text("sheet.csv", fmt::format("sample,fastq\nA,{}\n", (directory_ / "A1").string()));
+  const std::string job = R"(tables = "sheet.csv"
+files = {reads = "{fastq}", script = "db"}
+tasks.qc = {for = "sample", inputs = "files/reads", outputs = "o", command = "x"}
+tasks.report = {for = "sample", inputs = ["qc/o", "files/script"], command = "x"}
+)";
+  load_job("job.toml", job);
+  EXPECT_EQ(job_.external_suggestion, "");
+  load_job("job.toml", job + "tasks.align = {for = 'sample', inputs = 'files/script', command = 'x'}");
+  EXPECT_THAT(job_.external_suggestion, EndsWith("\"{fastq}\"\n# In the inputs of align: \"external/fastq\""));
 }
 
 }  // namespace
