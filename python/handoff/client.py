@@ -135,6 +135,10 @@ def _format_results_options(
     return options + _format_option("--ignore-env", ignore_env) + _format_option("--rerun-env", rerun_env)
 
 
+def _format_entry_options(keep_external: str | None, rerun_external: str | None) -> list[str]:
+    return _format_option("--keep-external", keep_external) + _format_option("--rerun-external", rerun_external)
+
+
 def _issue_warning(message: str, *, can_raise: bool) -> None:
     """If warnings are errors, raising one after a submit would lose the job's id or status, so it is only shown."""
     try:
@@ -173,11 +177,14 @@ class Client:
         discard_replaced: bool = False,
         ignore_env: str | None = None,
         rerun_env: str | None = None,
+        keep_external: str | None = None,
+        rerun_external: str | None = None,
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
     ) -> int:
         """Returns the job id. A detached process collects to `results_directory`; to a URL, the workers write."""
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env, verify, discard_replaced)
+        options += _format_entry_options(keep_external, rerun_external)
         with _open_job_file(job) as path:
             return int(self._run_command("submit", str(path), *options, *_format_job_options(path, overrides, only)))
 
@@ -191,12 +198,15 @@ class Client:
         discard_replaced: bool = False,
         ignore_env: str | None = None,
         rerun_env: str | None = None,
+        keep_external: str | None = None,
+        rerun_external: str | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env, verify, discard_replaced)
+        options += _format_entry_options(keep_external, rerun_external)
         options += _format_option("--local", local_worker_count)
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options, *_format_job_options(path, overrides, only))
@@ -209,6 +219,8 @@ class Client:
         verify: bool = False,
         ignore_env: str | None = None,
         rerun_env: str | None = None,
+        keep_external: str | None = None,
+        rerun_external: str | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
@@ -216,6 +228,7 @@ class Client:
         """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
         with _open_job_file(job) as path:
             options = _format_results_options(results_directory, True, ignore_env, rerun_env, verify)
+            options += _format_entry_options(keep_external, rerun_external)
             options += _format_option("--local", local_worker_count) + _format_job_options(path, overrides, only)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}

@@ -272,20 +272,32 @@ class CommandLine {
         ->excludes(add_set_option(command), only);
   }
 
-  CLI::Option* add_variable_choice(CLI::App* command, const std::string& option, VariableChoice choice,
-                                   const std::string& description) {
-    const auto store_names = [this, option, choice](const std::vector<std::string>& names) {
-      for (const std::string& name : names) {
-        if (name.find('=') != std::string::npos && !name.starts_with('/'))
-          throw CLI::ValidationError(option, name + " is not a name or a pattern");
-        if (!name.empty() && job_.variable_choices.try_emplace(name, choice).first->second != choice)
-          throw CLI::ValidationError(name + " is in both --ignore-env and --rerun-env");
-      }
+  struct ChoiceOption {
+    std::string name;
+    std::string description;
+  };
+
+  // Adds two options that need `resume`, and store their names and patterns in `choices`.
+  static void add_choice_options(CLI::App* command, CLI::Option* resume, const ChoiceOption& keep,
+                                 const ChoiceOption& rerun, VariableChoices* choices) {
+    const std::string conflict = fmt::format(" is in both {} and {}", keep.name, rerun.name);
+    const auto add_option = [&](const ChoiceOption& option, VariableChoice choice) {
+      const auto store_names = [=](const std::vector<std::string>& names) {
+        for (const std::string& name : names) {
+          if (option.name.ends_with("-env") && name.find('=') != std::string::npos && !name.starts_with('/'))
+            throw CLI::ValidationError(option.name, name + " is not a name or a pattern");
+          if (!name.empty() && choices->try_emplace(name, choice).first->second != choice)
+            throw CLI::ValidationError(name + conflict);
+        }
+      };
+      command->add_option_function<std::vector<std::string>>(option.name, store_names, option.description)
+          ->type_name("NAMES")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->needs(resume);
     };
-    return command->add_option_function<std::vector<std::string>>(option, store_names, description)
-        ->type_name("NAMES")
-        ->delimiter(',')
-        ->allow_extra_args(false);
+    add_option(keep, VariableChoice::kIgnore);
+    add_option(rerun, VariableChoice::kRerun);
   }
 
   CLI::Option* add_discard_option(CLI::App* command) {
@@ -306,13 +318,17 @@ class CommandLine {
     command->add_flag("--verify", job_.verifies_results, "Read every result, instead of trusting its size and version")
         ->needs(resume);
     add_discard_option(command)->needs(results);
-    add_variable_choice(
-        command, "--ignore-env", VariableChoice::kIgnore,
-        "Keep results although these variables of the workers have changed, as in NODE,SITE_*. DIR remembers names")
-        ->needs(resume);
-    add_variable_choice(command, "--rerun-env", VariableChoice::kRerun,
-                        "Recompute results if these variables of the workers have changed. DIR remembers names")
-        ->needs(resume);
+    add_choice_options(
+        command, resume,
+        {"--ignore-env",
+         "Keep results although these variables of the workers have changed, as in NODE,SITE_*. DIR remembers names"},
+        {"--rerun-env", "Recompute results if these variables of the workers have changed. DIR remembers names"},
+        &job_.variable_choices);
+    add_choice_options(
+        command, resume,
+        {"--keep-external", "Keep results although their tasks list these entries of [external] for the first time"},
+        {"--rerun-external", "Recompute results whose tasks list these entries of [external] for the first time"},
+        &job_.entry_choices);
     command->add_option("--priority", job_.priority, "Jobs with a higher priority run first (default: the job's, or 0)")
         ->check(CLI::Range(-kMaxPriority, kMaxPriority).description(""));
     command->add_option("--max-failed-tasks", job_.max_failed_tasks,

@@ -54,6 +54,7 @@ struct JobArguments {
   bool verifies_results = false;
   bool discards_replaced = false;
   VariableChoices variable_choices;
+  VariableChoices entry_choices;  // --keep-external as kIgnore, and --rerun-external.
   uint32_t local_worker_count = 0;
 };
 

@@ -75,7 +75,7 @@ absl::Status prepare_attach(const CommonArguments& common, const JobArguments& a
       add_context(check_external_table(job, std::ranges::any_of(manifest.results, is_own_result), print_notice),
                   fmt::format("job {0} is the same job and has not ended; `handoff {1}` continues it", id,
                               fmt::format(fmt::runtime(prepared.claim ? "collect {} --results DIR" : "wait {}"), id))));
-  HANDOFF_RETURN_IF_ERROR(resolve_fingerprints(manifest, prepared.store->get_directory(), std::nullopt, &job).status());
+  HANDOFF_RETURN_IF_ERROR(resolve_fingerprints(manifest, std::nullopt, /*choices=*/{}, &job).status());
   prepared.attached_job = id;
   HANDOFF_ASSIGN_OR_RETURN(prepared.comparison, compare_attached_job(common, arguments, prepared));
   return absl::OkStatus();
@@ -90,9 +90,11 @@ absl::Status plan_submit(const CommonArguments& common, const JobArguments& argu
     const auto plan_job = arguments.resume ? resume_job : plan_selection;
     HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_job(common, arguments, job, store, prepared.manifest.get()));
   } else {
+    // Such a job keeps no result, so it needs no choice.
     HANDOFF_ASSIGN_OR_RETURN(
-        prepared.resumed.declaration_lines,
-        resolve_fingerprints(*prepared.manifest, store.get_directory(), std::nullopt, &prepared.resumed.job));
+        ResolvedDeclarations declarations,
+        resolve_fingerprints(*prepared.manifest, std::nullopt, /*choices=*/{}, &prepared.resumed.job));
+    prepared.resumed.declarations.lines = std::move(declarations.lines);
   }
   HANDOFF_RETURN_IF_ERROR(check_external_inputs_present(*job.graph));
   for (const ClaimRecord& other_claim : other_claims)

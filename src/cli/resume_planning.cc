@@ -106,6 +106,7 @@ absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& comm
 absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobArguments& arguments,
                                       const CompiledJob& job, ResultStore& store, Manifest* manifest) {
   ResumeOptions options{.choices = arguments.variable_choices,
+                        .entry_choices = arguments.entry_choices,
                         .explains_tasks = arguments.is_dry_run,
                         .reads_all_results = arguments.verifies_results};
   HANDOFF_RETURN_IF_ERROR(store.update_manifest(manifest));
@@ -131,6 +132,7 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, store, manifest, options));
   print_choices(resumed.choices);
   absl::Status choice_status = check_external_table(job, resumed.kept_task_count > 0 || options.held_job, print_notice);
+  choice_status.Update(check_entries_chosen(resumed.declarations.undecided_entries));
   choice_status.Update(check_variables_chosen(resumed));
   choice_status.Update(check_external_inputs_present(*resumed.job.graph));
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(choice_status);

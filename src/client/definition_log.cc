@@ -132,12 +132,6 @@ std::string format_definitions(const JobGraph& graph, bool has_new_declarations)
   return text;
 }
 
-size_t count_recorded_submits(std::string_view text) {
-  size_t submit_count = 0;
-  for (size_t offset = 0; (offset = text.find(kHeader, offset)) != text.npos; ++offset) ++submit_count;
-  return submit_count;
-}
-
 std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,
                                                                       const std::vector<bool>& is_kept,
                                                                       const Manifest& manifest,

@@ -14,9 +14,6 @@ namespace handoff {
 // with external inputs, which they may have declared since their last run.
 std::string format_definitions(const JobGraph& graph, bool has_new_declarations);
 
-// Returns the number of submits that have appended to `text`. A `collect` appends nothing.
-size_t count_recorded_submits(std::string_view text);
-
 // For each task that `is_kept` does not mark, compares the command, `env` and columns with those of its last run
 // that `text` and `manifest` record. Returns phrases such as "column note is new", for the tasks that have any.
 std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,

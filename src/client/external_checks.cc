@@ -1,6 +1,7 @@
 #include "client/external_checks.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <filesystem>
 
@@ -92,6 +93,18 @@ absl::Status check_external_table(const CompiledJob& job, bool keeps_work,
     return absl::FailedPreconditionError("--resume cannot tell what is current, because " + job.external_suggestion);
   print_warning("warning: --resume will refuse to keep results, because " + job.external_suggestion);
   return absl::OkStatus();
+}
+
+absl::Status check_entries_chosen(const std::set<std::string>& undecided_entries) {
+  constexpr size_t kMaxPrintedCount = 30;
+  if (undecided_entries.empty()) return absl::OkStatus();
+  const size_t printed_count = std::min(undecided_entries.size(), kMaxPrintedCount);
+  return absl::FailedPreconditionError(fmt::format(
+      "tasks that have already run list new entries of [external]: {}{}. With --resume, pass --keep-external NAMES to "
+      "keep their results if they have read those inputs as they are now, or --rerun-external NAMES to recompute them. "
+      "'*' matches all names",
+      fmt::join(undecided_entries.begin(), std::next(undecided_entries.begin(), static_cast<int>(printed_count)), ","),
+      printed_count < undecided_entries.size() ? ",..." : ""));
 }
 
 absl::Status check_live_versions(const JobGraph& graph, const Manifest& manifest, JobId job,

@@ -24,6 +24,9 @@ absl::Status check_external_inputs_present(const JobGraph& graph, TaskIndex task
 absl::Status check_external_table(const CompiledJob& job, bool keeps_work,
                                   absl::FunctionRef<void(std::string_view)> print_warning);
 
+// Fails, and names them, if there are ResolvedDeclarations::undecided_entries.
+absl::Status check_entries_chosen(const std::set<std::string>& undecided_entries);
+
 // Fails if an external input of `graph` has another version than the live `job`, which has `state`, was submitted with.
 absl::Status check_live_versions(const JobGraph& graph, const Manifest& manifest, JobId job,
                                  const pb::OutsideState& state);

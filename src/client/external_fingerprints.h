@@ -2,12 +2,12 @@
 //
 // A fingerprint normally covers the present version of each external input. There are two exceptions:
 // - A required input that no longer exists has its last recorded version.
-// - A task keeps its earlier fingerprint when it declares an input that has not changed since it ran. The manifest then
-//   records which versions that fingerprint stands for.
+// - A task keeps its earlier fingerprint when it lists a new entry, if the user passes --keep-external. The manifest
+//   then records which versions that fingerprint stands for.
 #pragma once
 
-#include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "client/manifest.h"
@@ -16,11 +16,17 @@
 
 namespace handoff {
 
-// Replaces the graphs of `job`, and returns the lines that its submit must append to `manifest`. `held_job` is the job
-// that it may take over. `results_directory` is empty unless the results are on this machine. A second call for the
-// same job does nothing.
-absl::StatusOr<std::string> resolve_fingerprints(const Manifest& manifest,
-                                                 const std::filesystem::path& results_directory,
-                                                 const std::optional<HeldJob>& held_job, CompiledJob* job);
+struct ResolvedDeclarations {
+  std::string lines;  // The submit must append them to the manifest.
+  // The entries that tasks with a recorded result or success list for the first time, and that lack a choice. Those
+  // tasks have new fingerprints.
+  std::set<std::string> undecided_entries;
+};
+
+// Replaces the graphs of `job`. `held_job` is the job that it may take over. `choices` has the entries of
+// --keep-external as kIgnore, and those of --rerun-external. A second call for the same job does nothing.
+absl::StatusOr<ResolvedDeclarations> resolve_fingerprints(const Manifest& manifest,
+                                                          const std::optional<HeldJob>& held_job,
+                                                          const VariableChoices& choices, CompiledJob* job);
 
 }  // namespace handoff

@@ -22,8 +22,7 @@ absl::StatusOr<HeldJob> fetch_job_records(SchedulerClient& client, const pb::Job
   request.mutable_checks()->set_job(status.id());
   request.mutable_checks()->set_limit(1);
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
-  return HeldJob{status.id(), status.token(), EnvironmentDigests::parse_text(reply.environment()),
-                 status.submitted_at_unix_ms() * 1'000'000};
+  return HeldJob{status.id(), status.token(), EnvironmentDigests::parse_text(reply.environment())};
 }
 
 absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, const JobGraph& graph,

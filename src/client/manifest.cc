@@ -27,10 +27,10 @@
 //   last.
 // - `listings`: Which step of a TOML job has listed which entry of `[external]`.
 // - `declared`: The external inputs that FINGERPRINT stands for, each a hash of its name, path and version; the last
-//   line counts. Without them, the task has BASE_FINGERPRINT. A task keeps an earlier fingerprint if it declares an
-//   unchanged input later.
+//   line counts. Without them, the task has BASE_FINGERPRINT. A task keeps an earlier fingerprint with
+//   --keep-external.
 // - `submitted`: The job with TOKEN has the `external` and `indexes` lines before this one. TIME_NS, since 1970, is
-//   that of its submit or of the first job that it took over.
+//   that of its submit.
 // - `supplied`: The job with TOKEN has kept or may have adopted these tasks of the job with EARLIER_TOKEN, despite an
 //   ignored change. What it makes from them also has their variables.
 // - `overwrite`: A job that was given --resume or --overwrite.

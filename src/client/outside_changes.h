@@ -21,7 +21,6 @@ struct HeldJob {
   JobId id = 0;
   std::string token;
   EnvironmentDigests environment;  // Of the workers that have run its tasks.
-  int64_t submitted_at_ns = 0;     // Since 1970.
 };
 
 // A task has the changes of its ancestors. It also has those of the outputs that its job was supplied with by earlier

@@ -45,7 +45,7 @@ struct Declaration {
 
 struct SubmitRecord {
   uint64_t revision = 0;
-  int64_t submitted_at_ns = 0;  // Since 1970. No task whose outputs the job has ran earlier. 0 up to release 0.5.0.
+  int64_t submitted_at_ns = 0;  // Since 1970. 0 up to release 0.5.0.
 };
 
 struct OutsideRecords {

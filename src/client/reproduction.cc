@@ -85,7 +85,7 @@ absl::StatusOr<Reproduction> plan_reproduction(CompiledJob job, TaskIndex task,
                                                const std::filesystem::path& download_directory) {
   Manifest manifest;
   if (!results_directory.empty()) HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &manifest));
-  HANDOFF_RETURN_IF_ERROR(resolve_fingerprints(manifest, results_directory, std::nullopt, &job).status());
+  HANDOFF_RETURN_IF_ERROR(resolve_fingerprints(manifest, std::nullopt, /*choices=*/{}, &job).status());
   const JobGraph& graph = *job.graph;
   std::vector<bool> is_target(graph.get_task_count());
   is_target[task] = true;

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/file_time.h"
-#include "client/definition_log.h"
 #include "client/result_store.h"
 
 namespace handoff {
@@ -52,26 +51,6 @@ int64_t get_delivery_time_ns(const fs::path& path) {
 }
 
 }  // namespace
-
-std::map<uint64_t, int64_t> read_earliest_job_times(const fs::path& results_directory, const Manifest& manifest) {
-  std::map<uint64_t, int64_t> times_ns;
-  // The first command creates this file before its submit, and nothing writes to it. A job that was submitted without
-  // the directory may be older.
-  const fs::path lock_path = results_directory / kMetadataDirectoryName / "lock";
-  struct stat lock_status;
-  if (results_directory.empty() || ::stat(lock_path.c_str(), &lock_status) != 0 ||
-      count_recorded_submits(DirectoryStore(results_directory).read_definitions()) < manifest.is_superseded.size())
-    return times_ns;
-  for (const auto& [name, record] : manifest.results) {
-    const fs::path path = results_directory / name;
-    // A result that has the time at which its task wrote it is older than the file that holds it.
-    struct stat status;
-    if (::lstat(path.c_str(), &status) != 0 || get_modification_time(status) >= get_delivery_time_ns(path)) continue;
-    int64_t& time_ns = times_ns.try_emplace(record.job.token, get_modification_time(lock_status)).first->second;
-    time_ns = std::min(time_ns, get_modification_time(status));
-  }
-  return times_ns;
-}
 
 ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, const fs::path& results_directory,
                               std::map<ObjectIndex, ObjectContent>* kept_contents) {

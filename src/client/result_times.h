@@ -9,12 +9,6 @@
 
 namespace handoff {
 
-// Releases up to 0.5.0 did not record when they submitted a job. Returns by token the earliest time that
-// `results_directory` shows for the job: that of the directory's first use, or of an older result. Omits a job whose
-// results have lost their modification times, as by `cp -r`, and all jobs unless each was submitted with the directory.
-std::map<uint64_t, int64_t> read_earliest_job_times(const std::filesystem::path& results_directory,
-                                                    const Manifest& manifest);
-
 struct ResultTimes {
   std::vector<int64_t> limits_ns;  // Empty, or JobGraph::get_output_time_limit_ns of each task.
   // By TASK/OUTPUT, the new modification times of the kept results that an input has become newer than.

@@ -67,8 +67,6 @@ std::vector<uint32_t> list_kept_ancestors(const JobGraph& graph, const ResumePla
 absl::Status plan_takeover(const HeldJob& held_job, const JobGraph& graph, const ResumePlan& plan,
                            const Manifest& manifest, ResumedJob& resumed) {
   HeldJobTakeover takeover{held_job.token, plan.get_outdated_held_tasks()};
-  const int64_t recorded_ns = manifest.outside.get_submit(shorten_token(held_job.token)).submitted_at_ns;
-  resumed.held_since_ns = recorded_ns != 0 ? recorded_ns : held_job.submitted_at_ns;
   if (!resumed.supplied_tasks.empty()) {
     resumed.held_environment_line =
         format_environment_line(shorten_token(held_job.token), held_job.environment.format_text());
@@ -120,8 +118,8 @@ absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Mani
                                        const ResumeOptions& options) {
   const std::filesystem::path results_directory = store.get_directory();
   HANDOFF_RETURN_IF_ERROR(store.update_manifest(manifest));
-  HANDOFF_ASSIGN_OR_RETURN(std::string declaration_lines,
-                           resolve_fingerprints(*manifest, results_directory, options.held_job, &job));
+  HANDOFF_ASSIGN_OR_RETURN(ResolvedDeclarations declarations,
+                           resolve_fingerprints(*manifest, options.held_job, options.entry_choices, &job));
   const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
   std::vector<std::string> paths = list_results(graph);
   std::vector<std::string> other_paths = list_other_paths(paths, *manifest);
@@ -142,7 +140,7 @@ absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Mani
                      .supplied_tasks = plan.get_supplied_tasks(),
                      .definition_change_counts = plan.count_definition_changes(),
                      .version_lines = inventory.format_version_lines()};
-  resumed.declaration_lines = std::move(declaration_lines);
+  resumed.declarations = std::move(declarations);
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
@@ -257,15 +255,16 @@ absl::Status check_live_job_current(const CompiledJob& job, const Manifest& mani
 absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStore& store, Manifest* manifest) {
   // This covers --only without --resume, which also reads the results of earlier jobs.
   HANDOFF_RETURN_IF_ERROR(check_external_table(resumed.job, !resumed.kept_results.empty(), [](std::string_view) {}));
+  HANDOFF_RETURN_IF_ERROR(check_entries_chosen(resumed.declarations.undecided_entries));
   HANDOFF_RETURN_IF_ERROR(
-      store.append_definitions(format_definitions(*resumed.job.graph, !resumed.declaration_lines.empty())));
+      store.append_definitions(format_definitions(*resumed.job.graph, !resumed.declarations.lines.empty())));
   const uint64_t planned_revision = manifest->revision;
   const int64_t now_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   const pb::OutsideState state = list_outside_state(resumed.job.graph->get_data());
   return store.append_lines(manifest, [&] {
-    std::string lines = format_choice_lines(resumed.choices, *manifest) + resumed.declaration_lines +
-                        manifest->outside.format_submit_lines(token, std::min(now_ns, resumed.held_since_ns), state) +
-                        resumed.held_environment_line + format_supplied_lines(token, resumed.supplied_tasks);
+    std::string lines = format_choice_lines(resumed.choices, *manifest) + resumed.declarations.lines +
+                        manifest->outside.format_submit_lines(token, now_ns, state) + resumed.held_environment_line +
+                        format_supplied_lines(token, resumed.supplied_tasks);
     if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});
     if (!resumed.kept_indexes.empty()) {
       lines += format_kept_line(token, resumed.kept_indexes) + format_planned_line(token, planned_revision);

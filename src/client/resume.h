@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/status.h"
+#include "client/external_fingerprints.h"
 #include "client/resume_plan.h"
 #include "job/job_file.h"
 
@@ -28,8 +29,7 @@ struct ResumedJob {
   std::set<std::string> outside_causes;
   std::vector<SuppliedTask> supplied_tasks;
   std::map<std::string, uint64_t> definition_change_counts;
-  std::string declaration_lines;      // From resolve_fingerprints.
-  int64_t held_since_ns = INT64_MAX;  // SubmitRecord::submitted_at_ns of the job that is taken over.
+  ResolvedDeclarations declarations;
   std::string held_environment_line;  // The manifest may lack the environment that `supplied_tasks` refer to.
   uint64_t assumed_token = 0;         // As in AssumedEnvironment. 0: the plan needs no assumption.
   std::string version_lines;          // From ResultInventory.

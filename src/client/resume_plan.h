@@ -17,6 +17,7 @@ struct ResumeOptions {
   std::optional<HeldJob> held_job;  // To be taken over.
   EnvironmentDigests environment;   // Of the present workers. If it is unknown, that of the latest results is assumed.
   VariableChoices choices;          // They override those of the manifest.
+  VariableChoices entry_choices;    // For resolve_fingerprints.
   bool explains_tasks = false;
   bool verifies_results = true;       // Otherwise every result is assumed to have its recorded bytes.
   bool reads_all_results = false;     // Also those whose versions the manifest knows.

@@ -9,17 +9,11 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "base/file_time.h"
-#include "storage/source_version.h"
-#include "storage/url.h"
 
 namespace handoff {
 namespace {
 
 namespace fs = std::filesystem;
-
-int64_t get_change_time(const struct stat& status) {
-  return status.st_ctim.tv_sec * kNanosecondsPerSecond + status.st_ctim.tv_nsec;
-}
 
 // Returns the text whose digest releases up to 0.5.0 recorded for the canonical directory `root`.
 std::string format_directory_listing(const fs::path& root) {
@@ -45,40 +39,7 @@ std::string format_directory_listing(const fs::path& root) {
   return listing;
 }
 
-// Returns the last time at which `path` may have come to name another entry: the change time of each symbolic link on
-// the way, of each directory that was renamed, and of the directory in which an entry is missing.
-int64_t read_resolution_time_ns(const fs::path& path, int remaining_link_count) {
-  int64_t time_ns = 0;
-  fs::path prefix;
-  for (const fs::path& component : path) {
-    struct stat status;
-    const fs::path parent = prefix;
-    prefix /= component;
-    if (::lstat(prefix.c_str(), &status) != 0)
-      return ::stat(parent.c_str(), &status) == 0 ? std::max(time_ns, get_change_time(status)) : INT64_MAX;
-    // A change of a directory's entries sets both of its times, and a rename only the change time.
-    if (!S_ISDIR(status.st_mode) || get_change_time(status) != get_modification_time(status))
-      time_ns = std::max(time_ns, get_change_time(status));
-    if (!S_ISLNK(status.st_mode)) continue;
-    std::error_code error;
-    const fs::path target = parent / fs::read_symlink(prefix, error);
-    if (error || remaining_link_count == 0) return INT64_MAX;
-    time_ns = std::max(time_ns, read_resolution_time_ns(target, remaining_link_count - 1));
-  }
-  return time_ns;
-}
-
 }  // namespace
-
-int64_t read_source_change_time_ns(Storage& storage, const std::string& location) {
-  constexpr int kMaxLinkCount = 40;
-  const absl::StatusOr<SourceState> state = read_source_state(storage, location);
-  // A server does not say when an object was deleted, also not in the listing of a prefix.
-  if (is_url(location))
-    return state.ok() && !state->source.is_directory() && state->changed_at_ns != 0 ? state->changed_at_ns : INT64_MAX;
-  if (!state.ok() && !absl::IsNotFound(state.status())) return INT64_MAX;
-  return std::max(state.ok() ? state->changed_at_ns : 0, read_resolution_time_ns(location, kMaxLinkCount));
-}
 
 RecordedFile read_recorded_form(const std::string& path) {
   struct stat status;

@@ -234,7 +234,7 @@ def resume_corrected_job(cluster, results_name, *options):
     arguments = ["corrected.toml", "--results", results_name, "--resume", "--ignore-env=*SAN_OPTIONS", *options]
     # Releases up to 0.5.0 found the path in the sheet by themselves.
     declaration = ['--set=external={reads="{reads}"}', '--set=tasks.align.inputs="external/reads"']
-    return cluster.run("run", *arguments, *declaration, cwd=cluster.directory)
+    return cluster.run("run", *arguments, *declaration, "--keep-external=reads", cwd=cluster.directory)
 
 
 def test_stored_takeover_and_held_job_keep_their_outputs(holds_cluster):

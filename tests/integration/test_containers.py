@@ -261,3 +261,15 @@ def test_reproduce_runs_in_the_container(launcher, image, tmp_path):
     run_handoff("reproduce", tmp_path / "job.jsonl", "t", "--directory", tmp_path / "debug")
     subprocess.run([*launcher, tmp_path / "debug/run"], check=True)
     assert (tmp_path / "debug/work/out/x").read_text() == f"first {DIRECTORY} hg38\n"
+
+
+def test_new_external_entry_recomputes_a_container_that_could_not_see_it(
+    cluster, start_worker, results, image, tmp_path
+):
+    start_worker()
+    (mask := tmp_path / "mask").write_text("mask")
+    command = f"(cat {mask} || true) > out/x"
+    for external, expected_text in [({}, ""), ({"mask": str(mask)}, "mask")]:
+        tasks = make_tasks({"call": command}, container=str(image), inputs=[f"external/{name}" for name in external])
+        cluster.run("run", cluster.write_job([{"external": external}, *tasks]), "--results", results, "--resume")
+        assert read_tree(results) == {"call/x": expected_text}

@@ -105,7 +105,7 @@ def test_url_is_tracked_by_its_version(cluster, results, data):
             job = cluster.write_job(
                 [{"external": external}, task | {"inputs": [f"external/{name}" for name in external]}]
             )
-            return cluster.run("run", job, "--results", results, "--resume").stderr
+            return cluster.run("run", job, "--results", results, "--resume", "--keep-external=ref").stderr
 
         try:
             os.utime(data / "ref", (1, 1))
@@ -128,9 +128,9 @@ def test_object_or_prefix_in_s3_is_tracked_by_its_etags(bucket, cluster, results
 
 
 def test_python_job_declares_its_inputs(cluster, results, data):
-    def resume_job(job, inputs):
+    def resume_job(job, inputs, **options):
         job.add_task("a", f"cp {data}/ref out/x", inputs=inputs, outputs=["x"], results=["x"])
-        Client(cluster.access_file, program=BINARY).run_job(job, results, resume=True)
+        Client(cluster.access_file, program=BINARY).run_job(job, results, resume=True, **options)
         return read_tree(results)["a/x"]
 
     with pytest.warns(UserWarning, match="--resume will refuse"):
@@ -140,7 +140,7 @@ def test_python_job_declares_its_inputs(cluster, results, data):
         resume_job(Job("undeclared"), [])
     assert resume_job(Job("empty", external={}), []) == "ref "
     job = Job("declared")
-    assert resume_job(job, [job.add_external("ref", data / "ref")]) == "new"
+    assert resume_job(job, [job.add_external("ref", data / "ref")], rerun_external="ref") == "new"
 
 
 def test_reproduce_continues_after_a_failure_in_a_job_without_the_table(tmp_path):
@@ -159,6 +159,7 @@ def test_reproduce_links_the_inputs_and_uses_current_results(tmp_path):
     project.write_job()
     project.resume()
     project.write_job("reads", "ref")
+    project.resume("--keep-external=*")
     arguments = ["reproduce", project.job_file, "--results", project.results, "--local", 1, "--directory"]
     assert "recompute" not in run_handoff(*arguments, tmp_path / "call", "call").stderr
     run_handoff(*arguments, tmp_path / "align", "align/B")

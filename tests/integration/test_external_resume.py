@@ -105,8 +105,8 @@ def test_job_without_the_table_is_refused_and_told_what_to_add(project):
     table = message[message.index("[external]") :]
     inputs = re.search(r"inputs of align: (.*)", table)[1]
     project.job_file.write_text(project.job_file.read_text().replace("inputs = []", f"inputs = [{inputs}]") + table)
-    assert project.list_remaining_tasks() == TASKS_OF_A
-    project.resume()
+    assert "new entries of [external]: REF,fastq." in project.resume(exit_code=2).stderr
+    project.resume("--keep-external=REF", "--rerun-external=fastq")
     assert project.read_call() == "new.B."
 
 
@@ -125,29 +125,56 @@ def test_empty_table_tracks_nothing(project):
     assert " 0 remain" in project.resume().stderr
 
 
-def test_entries_that_are_declared_later_recompute_only_what_has_changed(project):
+def test_entries_that_are_declared_later_need_a_choice(project):
     project.write_job()
     project.resume()
-    project.write_sheet("ABC")
-    project.replace_file("C", "c")
-    project.resume()
-    project.replace_file("A", "new")
-    project.write_job("reads")
-    assert project.list_remaining_tasks() == TASKS_OF_A
-    project.resume()
-    project.write_job("reads", "ref", "program")
+    project.write_job("reads", "ref")
+    assert "new entries of [external]: reads,ref." in project.resume("--ignore-env=*", exit_code=2).stderr
+    assert "new entries of [external]: ref." in project.resume("--keep-external=reads", exit_code=2).stderr
+    assert "the resume would be refused" in project.resume("--dry-run").stderr
+    assert " 0 remain" in project.resume("--keep-external=re*").stderr
     assert " 0 remain" in project.resume().stderr
-    # From now on the version counts, and the change time no longer does.
-    (project.directory / "program").chmod(0o755)
-    assert project.list_remaining_tasks() == []
+    project.write_job("reads", "ref", "program")
+    assert "new entries of [external]: program." in project.resume(exit_code=2).stderr
+    assert " 0 remain" in project.resume("--keep-external=program").stderr
     project.replace_file("B", "newer")
-    assert "align/B: input external/reads has changed, and" in project.resume("--dry-run").stdout
+    assert "align/B: input external/reads has changed, and" in project.resume("--dry-run", "--keep-external=*").stdout
     project.resume()
-    assert project.read_call() == "new.newer.c."
+    assert project.read_call() == "A.newer."
+
+
+def test_rerun_external_revokes_the_choice_to_keep(project):
+    project.write_job()
+    project.resume()
+    project.replace_file("ref", "-")
+    project.write_job("ref")
+    assert " 0 remain" in project.resume("--keep-external=ref").stderr
+    project.resume("--rerun-external=ref")
+    assert project.read_call() == "A-B-"
+    for options in ([], ["--rerun-external=ref"], ["--keep-external=ref"]):
+        assert " 0 remain" in project.resume(*options).stderr
+
+
+def test_new_entry_needs_no_choice_if_nothing_could_be_kept(project):
+    project.write_job()
+    project.resume("--set=tasks.sort.command='false'", "--set=tasks.sort.retries=0", exit_code=1)
+    project.write_job("ref")
+    assert " 5 remain" in project.resume().stderr
+
+
+def test_only_without_resume_does_not_decide_on_a_new_entry(project):
+    project.write_job()
+    arguments = ["run", project.job_file, "--results", project.results, "--local", 1]
+    run_handoff(*arguments, "--only=sort")
+    project.write_job("ref")
+    assert "--keep-external" in run_handoff(*arguments, "--only=call", exit_code=2).stderr
+    assert " 1 remain" in project.resume("--keep-external=ref").stderr
 
 
 @pytest.mark.parametrize("change", ["link", "link target", "directory"])
-def test_entry_that_is_declared_later_notices_a_switch_to_an_older_file(cluster, results, tmp_path, change):
+def test_entry_that_is_declared_later_is_not_trusted_after_a_switch_to_an_older_file(
+    cluster, results, tmp_path, change
+):
     for name in ("old", "new"):
         (tmp_path / name).mkdir()
         (tmp_path / name / "ref").write_text(name)
@@ -158,11 +185,14 @@ def test_entry_that_is_declared_later_notices_a_switch_to_an_older_file(cluster,
     if change == "directory":
         shutil.rmtree(tmp_path / "old")
         (tmp_path / "new").rename(tmp_path / "old")
+        (tmp_path / "old/index").touch()
     else:
         link = tmp_path / ("current" if change == "link" else "stable")
         link.unlink()
         link.symlink_to("new")
-    resume_tasks(cluster, results, {"ref": "../current/ref"}, [task | {"inputs": ["external/ref"]}])
+    job = ({"ref": "../current/ref"}, [task | {"inputs": ["external/ref"]}])
+    assert "--rerun-external" in resume_tasks(cluster, results, *job, exit_code=2)
+    resume_tasks(cluster, results, *job, "--rerun-external=ref")
     assert read_tree(results) == {"call/x": "new"}
 
 
@@ -184,18 +214,21 @@ def test_old_file_of_a_new_sample_outdates_a_task_that_gathers_the_entry(project
     assert project.read_call() == "ABC"
 
 
-def test_new_entry_outdates_a_command_that_reads_all_links(cluster, results, project):
-    task = make_task("call", "cat in/external/* > out/x", inputs=["external/*"])
-    for names in ("A", "AB"):
-        resume_tasks(cluster, results, {name: str(project.directory / name) for name in names}, [task])
-        assert read_tree(results) == {"call/x": names}
+@pytest.mark.parametrize("command", ["cat in/external/* > out/x", "cat $(find in -type l | sort) > out/x"])
+def test_new_entry_of_a_gather_is_not_kept_without_a_choice(cluster, results, project, command):
+    task = make_task("call", command, inputs=["external/*"])
+    external = {name: str(project.directory / name) for name in "AB"}
+    resume_tasks(cluster, results, {"A": external["A"]}, [task])
+    assert "new entries of [external]: B." in resume_tasks(cluster, results, external, [task], exit_code=2)
+    resume_tasks(cluster, results, external, [task], "--rerun-external=*")
+    assert read_tree(results) == {"call/x": "AB"}
 
 
 def test_result_of_a_run_without_the_entry_does_not_pass_for_a_declared_version(project):
     project.write_job()
     project.resume()
     project.write_job("ref")
-    assert " 0 remain" in project.resume().stderr
+    assert " 0 remain" in project.resume("--keep-external=ref").stderr
     (project.directory / "ref").rename(project.directory / "archived")
     project.replace_file("ref", "-")
     project.write_job()
@@ -217,7 +250,7 @@ def test_later_collect_records_the_versions_at_the_submit(cluster, project):
     assert project.read_call() == "new.B."
 
 
-@pytest.mark.parametrize(("is_changed", "adopted_count"), [(False, 2), (True, 1)])
+@pytest.mark.parametrize(("is_changed", "adopted_count"), [(False, 2), (True, 0)])
 def test_takeover_keeps_the_tasks_whose_entries_are_declared_later(cluster, project, is_changed, adopted_count):
     hold = '--set=hold_on_failure="1h"'
     project.write_job(has_table=False)
@@ -226,7 +259,9 @@ def test_takeover_keeps_the_tasks_whose_entries_are_declared_later(cluster, proj
     if is_changed:
         project.replace_file("A", "new")
     project.write_job("reads", "ref")
-    assert f"took over {adopted_count} " in cluster.run(*project.arguments, hold).stderr
+    assert "--keep-external" in cluster.run(*project.arguments, hold, exit_code=2).stderr
+    choices = ["--keep-external=*", *(["--rerun-external=reads"] if is_changed else [])]
+    assert f"took over {adopted_count} " in cluster.run(*project.arguments, hold, *choices).stderr
     assert project.read_call() == ("new.B." if is_changed else "A.B.")
 
 
