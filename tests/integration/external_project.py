@@ -62,8 +62,8 @@ class Project:
     def resume(self, *options: Argument, **keys: Any) -> subprocess.CompletedProcess[str]:
         return run_handoff(*self.arguments, "--local", 1, *options, **keys)
 
-    def list_remaining_tasks(self) -> list[str]:
-        return [line.partition(":")[0] for line in self.resume("--dry-run").stdout.splitlines()]
+    def list_remaining_tasks(self, *options: Argument) -> list[str]:
+        return [line.partition(":")[0] for line in self.resume("--dry-run", *options).stdout.splitlines()]
 
     def read_call(self) -> str:
         return read_tree(self.results)["call/o"]

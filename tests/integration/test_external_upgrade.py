@@ -1,11 +1,9 @@
 """Which results of earlier releases stay current. Those releases recorded the paths that they found in a job."""
 
 import os
+import re
 import shutil
-import subprocess
-import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from external_project import ALL_TASKS, TASKS_OF_A, Project
@@ -14,7 +12,7 @@ from harness import read_tree, wait_until
 STORED_RESULTS = Path(__file__).parent / "stored_results"
 # What release 0.5.0 records for a directory whose only file, a/b, has one byte and the modification time 1.
 DIRECTORY_DIGEST = 5020209974259436273
-CLOCK_TICK_SECONDS = 0.02  # File times advance at least this often.
+KEEP = "--keep-external=*"
 
 
 @pytest.fixture
@@ -45,77 +43,57 @@ def run_earlier_release(project, *names):
     return downgrade_last_job(project, lines)
 
 
-def test_recorded_files_are_compared_by_their_records_and_others_by_their_change_time(project):
+def test_recorded_change_outdates_results_despite_the_choice_to_keep(project):
     run_earlier_release(project, "A", "B", "ref")
     project.write_job(has_table=False)
     assert "[external]" in project.resume(exit_code=2).stderr
     (project.directory / "B").chmod(0o600)
     project.write_job("reads", "ref", "program")
-    assert project.list_remaining_tasks() == []
+    assert project.list_remaining_tasks(KEEP) == []
     project.replace_file("A", "a")
-    assert project.list_remaining_tasks() == TASKS_OF_A
-    project.replace_file("program", "new")
-    assert project.list_remaining_tasks() == ALL_TASKS
+    assert project.list_remaining_tasks(KEEP) == TASKS_OF_A
+    assert project.list_remaining_tasks(KEEP, "--rerun-external=program") == ALL_TASKS
 
 
-@pytest.mark.parametrize(
-    ("copy_option", "is_changed", "expected_tasks"),
-    [("-a", False, []), ("-a", True, ALL_TASKS), ("-r", True, ALL_TASKS)],
-)
-def test_copy_of_the_results_hides_no_change_of_an_unrecorded_file(project, copy_option, is_changed, expected_tasks):
-    run_earlier_release(project, "A", "B", "ref")
-    if is_changed:
-        project.replace_file("program", "new")
-    original = project.results.rename(project.directory / "original")
-    time.sleep(CLOCK_TICK_SECONDS)
-    subprocess.run(["cp", copy_option, original, project.results], check=True)
-    project.write_job("reads", "ref", "program")
-    assert project.list_remaining_tasks() == expected_tasks
+@pytest.mark.parametrize("is_recorded_later", [False, True])
+def test_changed_file_without_a_recorded_change_is_not_kept_without_a_choice(project, is_recorded_later):
+    run_earlier_release(project, "A", "B")
+    project.replace_file("ref", "-")
+    if is_recorded_later:
+        run_earlier_release(project, "ref")
+    project.write_job("ref")
+    assert "new entries of [external]: ref." in project.resume(exit_code=2).stderr
+    project.resume("--rerun-external=ref")
+    assert project.read_call() == "A-B-"
 
 
-def test_change_of_an_unrecorded_file_before_the_first_delivery_outdates_the_results(project):
-    command = f"echo new > {project.directory}/program; sleep {CLOCK_TICK_SECONDS}; cp in/align/o out"
-
-    def write_job(*entry_names):
-        project.write_job(*entry_names)
-        project.job_file.write_text(project.job_file.read_text().replace("cp in/align/o out", command))
-
-    write_job()
-    project.resume()
-    downgrade_last_job(project, "")
-    write_job("ref")
-    assert project.list_remaining_tasks() == []
-    write_job("ref", "program")
-    assert project.list_remaining_tasks() == ALL_TASKS
-
-
-def test_job_that_was_submitted_without_the_directory_may_be_older_than_any_change(cluster, results, tmp_path):
+def test_job_that_was_submitted_without_the_directory_is_not_kept_without_a_choice(cluster, results, tmp_path):
     program = tmp_path / "program"
     program.write_text("old")
-    read_marker, change_marker = tmp_path / "was_read", tmp_path / "was_changed"
-    command = f"text=$(cat {program}); touch {read_marker}; until [ -e {change_marker} ]; do sleep 0.01; done"
-    step = f"[tasks.read]\noutputs = ['o']\nresults = ['o']\ncommand = '{command}; echo $text > out/o'\n"
-    job_id = cluster.run("submit", cluster.write_job(f"external = {{}}\n{step}")).stdout.strip()
-    wait_until(read_marker.exists)
+    step = f"[tasks.read]\noutputs = ['o']\nresults = ['o']\ncommand = 'cp {program} out/o'\n"
+    job = cluster.write_job(f"external = {{}}\n{step}")
+    cluster.run("submit", job)
+    wait_until(lambda: cluster.get_status(1)["state"] == "collecting")
     program.write_text("new")
-    time.sleep(CLOCK_TICK_SECONDS)
-    change_marker.touch()
-    cluster.run("collect", job_id, "--results", results)
-    downgrade_last_job(SimpleNamespace(results=results), "")
+    cluster.run("submit", job, "--results", results, "--access", tmp_path / "missing", exit_code=None)
+    cluster.run("collect", 1, "--results", results)
+    manifest = results / ".handoff/manifest"
+    manifest.write_text(re.sub(r"^(submitted|indexes)\t.*\n", "", manifest.read_text(), flags=re.MULTILINE))
     job = cluster.write_job(f"external.program = '{program}'\n{step}inputs = ['external/program']")
-    cluster.run("run", job, "--results", results, "--resume")
-    assert read_tree(results) == {"read/o": "new\n"}
+    cluster.run("run", job, "--results", results, "--resume", exit_code=2)
+    cluster.run("run", job, "--results", results, "--resume", "--rerun-external=program")
+    assert read_tree(results) == {"read/o": "new"}
 
 
 def test_deleted_file_keeps_its_results_and_is_compared_when_it_returns(project):
     run_earlier_release(project, "A", "B", "ref")
     (project.directory / "A").rename(project.directory / "archived")
     project.write_job("reads", "ref")
-    assert " 0 remain" in project.resume().stderr
+    assert " 0 remain" in project.resume(KEEP).stderr
     project.replace_file("A", "new")
-    assert project.list_remaining_tasks() == TASKS_OF_A
+    assert project.list_remaining_tasks(KEEP) == TASKS_OF_A
     (project.directory / "archived").rename(project.directory / "A")
-    assert " 0 remain" in project.resume().stderr
+    assert " 0 remain" in project.resume(KEEP).stderr
 
 
 @pytest.mark.parametrize("is_recomputed", [False, True])
@@ -126,7 +104,7 @@ def test_change_that_the_earlier_release_has_recorded_outdates_only_older_result
         (project.results / "sort/A/o").unlink()
     run_earlier_release(project, "A")
     project.write_job("reads", "ref")
-    assert project.list_remaining_tasks() == ([] if is_recomputed else TASKS_OF_A)
+    assert project.list_remaining_tasks(KEEP) == ([] if is_recomputed else TASKS_OF_A)
 
 
 def test_result_that_was_made_while_its_file_was_missing_is_outdated(project):
@@ -134,7 +112,7 @@ def test_result_that_was_made_while_its_file_was_missing_is_outdated(project):
     with (project.results / ".handoff/manifest").open("a") as manifest:
         manifest.write(f"missing\t{token}\t\t{project.directory / 'A'}\tend\n")
     project.write_job("reads", "ref")
-    assert project.list_remaining_tasks() == TASKS_OF_A
+    assert project.list_remaining_tasks(KEEP) == TASKS_OF_A
 
 
 def test_recorded_directory_is_compared_by_its_digest(project):
@@ -145,9 +123,9 @@ def test_recorded_directory_is_compared_by_its_digest(project):
     project.replace_file("program/a/b", ".")
     downgrade_last_job(project, f"external\t0\t{DIRECTORY_DIGEST}\t{project.directory}/program/\t0\tend\n")
     project.write_job("program")
-    assert project.list_remaining_tasks() == []
+    assert project.list_remaining_tasks(KEEP) == []
     project.replace_file("program/a/b", "..")
-    assert project.list_remaining_tasks() == ALL_TASKS
+    assert project.list_remaining_tasks(KEEP) == ALL_TASKS
 
 
 def test_result_for_which_release_0_3_0_dropped_a_chunk_is_outdated(cluster, results):
