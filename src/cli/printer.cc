@@ -1,11 +1,8 @@
 #include "cli/printer.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <rapidjson/stringbuffer.h>
-#include <rapidjson/writer.h>
 
 #include <algorithm>
 #include <cmath>
@@ -14,79 +11,12 @@
 #include "base/check.h"
 #include "base/file.h"
 #include "base/units.h"
-#include "base/utf8.h"
 
 namespace handoff {
 namespace {
 
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
-using JsonWriter = rapidjson::Writer<rapidjson::StringBuffer>;
-using Value = std::variant<int64_t, uint64_t, double, bool, std::string, const Message*>;
-
-// Returns the value of `field`, or its element `index` if it is repeated.
-Value get_value(const Message& message, const FieldDescriptor* field, int index) {
-  const google::protobuf::Reflection& reflection = *message.GetReflection();
-#define HANDOFF_GET(Type) \
-  (field->is_repeated() ? reflection.GetRepeated##Type(message, field, index) : reflection.Get##Type(message, field))
-  switch (field->cpp_type()) {
-    case FieldDescriptor::CPPTYPE_INT32:
-      return int64_t{HANDOFF_GET(Int32)};
-    case FieldDescriptor::CPPTYPE_INT64:
-      return HANDOFF_GET(Int64);
-    case FieldDescriptor::CPPTYPE_UINT32:
-      return uint64_t{HANDOFF_GET(UInt32)};
-    case FieldDescriptor::CPPTYPE_UINT64:
-      return HANDOFF_GET(UInt64);
-    case FieldDescriptor::CPPTYPE_FLOAT:
-      return double{HANDOFF_GET(Float)};
-    case FieldDescriptor::CPPTYPE_DOUBLE:
-      return HANDOFF_GET(Double);
-    case FieldDescriptor::CPPTYPE_BOOL:
-      return HANDOFF_GET(Bool);
-    case FieldDescriptor::CPPTYPE_STRING:
-      return HANDOFF_GET(String);
-    case FieldDescriptor::CPPTYPE_ENUM: {
-      const std::string& name = HANDOFF_GET(Enum)->name();
-      return absl::AsciiStrToLower(name.substr(name.find('_') + 1));
-    }
-    case FieldDescriptor::CPPTYPE_MESSAGE:
-      break;
-  }
-  return &HANDOFF_GET(Message);
-#undef HANDOFF_GET
-}
-
-std::vector<Value> get_values(const Message& message, const FieldDescriptor* field) {
-  std::vector<Value> values(field->is_repeated() ? message.GetReflection()->FieldSize(message, field) : 1);
-  for (size_t index = 0; index < values.size(); ++index) values[index] = get_value(message, field, index);
-  return values;
-}
-
-struct JsonVisitor {
-  JsonWriter& writer;
-
-  void operator()(int64_t value) const { writer.Int64(value); }
-  void operator()(uint64_t value) const { writer.Uint64(value); }
-  void operator()(double value) const { writer.Double(std::isfinite(value) ? value : 0); }
-  void operator()(bool value) const { writer.Bool(value); }
-  void operator()(const std::string& value) const {
-    const std::string text = replace_invalid_utf8(value);
-    writer.String(text.data(), text.size());
-  }
-  void operator()(const Message* message) const {
-    writer.StartObject();
-    const google::protobuf::Descriptor& descriptor = *message->GetDescriptor();
-    for (int index = 0; index < descriptor.field_count(); ++index) {
-      const FieldDescriptor* field = descriptor.field(index);
-      writer.Key(field->name().data(), field->name().size());
-      if (field->is_repeated()) writer.StartArray();
-      for (const Value& value : get_values(*message, field)) std::visit(*this, value);
-      if (field->is_repeated()) writer.EndArray();
-    }
-    writer.EndObject();
-  }
-};
 
 struct CellVisitor {
   std::string_view field_name;
@@ -102,6 +32,7 @@ struct CellVisitor {
     return field_name.ends_with("seconds") ? format_duration(std::llround(value * kSecond))
                                            : fmt::format("{:.2f}", value);
   }
+  std::string operator()(float value) const { return (*this)(double{value}); }
   std::string operator()(bool value) const { return value ? "yes" : "no"; }
   std::string operator()(const std::string& value) const { return value; }
   std::string operator()(const Message* message) const { return message->ShortDebugString(); }
@@ -116,32 +47,16 @@ std::string format_cell(const Message& message, std::string_view path, bool hide
   if (hides_zero && !message.GetReflection()->HasField(message, field)) return "-";
   // Every row is padded to the longest cell, and an object may have thousands of holders.
   constexpr size_t kMaxElementCount = 10;
-  const std::vector<Value> values = get_values(message, field);
+  const std::vector<FieldValue> values = get_field_values(message, field);
   const size_t count = std::min(values.size(), kMaxElementCount);
   std::string cell =
       absl::StrJoin(values.data(), values.data() + count, ",",
-                    [&](std::string* text, const Value& value) { *text += std::visit(CellVisitor{name}, value); });
+                    [&](std::string* text, const FieldValue& value) { *text += std::visit(CellVisitor{name}, value); });
   if (count < values.size()) cell += fmt::format(",+{}", values.size() - count);
   return cell.empty() ? "-" : cell;
 }
 
 }  // namespace
-
-std::string format_json(const Message& message) {
-  rapidjson::StringBuffer buffer;
-  JsonWriter writer(buffer);
-  JsonVisitor{writer}(&message);
-  return fmt::format("{}\n", buffer.GetString());
-}
-
-std::string format_json(const MessageList& messages) {
-  rapidjson::StringBuffer buffer;
-  JsonWriter writer(buffer);
-  writer.StartArray();
-  std::ranges::for_each(messages, JsonVisitor{writer});
-  writer.EndArray();
-  return fmt::format("{}\n", buffer.GetString());
-}
 
 void JsonListPrinter::print_elements(const MessageList& messages) {
   if (messages.empty()) return;

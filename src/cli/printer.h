@@ -8,15 +8,9 @@
 #include <vector>
 
 #include "base/shell_quote.h"
+#include "protocol/message_json.h"
 
 namespace handoff {
-
-using MessageList = std::vector<const google::protobuf::Message*>;
-
-// One line of JSON, with a final newline. Keys are field names, every field is present, integers are numbers, enums are
-// lowercase names without their type's prefix, and bytes that are not UTF-8 become U+FFFD.
-std::string format_json(const google::protobuf::Message& message);
-std::string format_json(const MessageList& messages);
 
 // Prints what format_json returns for a list, a few elements at a time.
 class JsonListPrinter {

@@ -3,12 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <google/protobuf/util/json_util.h>
 
 #include "base/file.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "dashboard/prometheus.h"
+#include "protocol/message_json.h"
 
 namespace handoff {
 namespace {
@@ -80,15 +80,6 @@ HttpResponse make_page_response() {
                                                  nonce)};
 }
 
-HttpResponse make_json_response(const google::protobuf::Message& message) {
-  google::protobuf::util::JsonPrintOptions options;
-  options.always_print_primitive_fields = true;
-  options.preserve_proto_field_names = true;
-  HttpResponse response{.content_type = "application/json"};
-  const auto status = google::protobuf::util::MessageToJsonString(message, &response.body, options);
-  return status.ok() ? response : HttpResponse{.status_code = 500, .body = status.ToString()};
-}
-
 }  // namespace
 
 std::string derive_group_token(std::string_view secret) {
@@ -152,7 +143,7 @@ HttpResponse Dashboard::handle_request(std::string_view path) const {
   }
   for (size_t range_index = 0; range_index < History::kResolutions.size(); ++range_index) {
     if (path == fmt::format("/view/{}", range_index))
-      return make_json_response(history_.build_view(range_index, get_time_us()));
+      return {.content_type = "application/json", .body = format_json(history_.build_view(range_index, get_time_us()))};
   }
   return {.status_code = 404, .body = "Not found.\n"};
 }

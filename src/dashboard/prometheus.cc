@@ -5,11 +5,14 @@
 
 #include <map>
 
+#include "base/utf8.h"
+
 namespace handoff {
 namespace {
 
 std::string format_label(std::string_view name, const std::string& value) {
-  return fmt::format("{}=\"{}\"", name, absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+  return fmt::format("{}=\"{}\"", name,
+                     absl::StrReplaceAll(replace_invalid_utf8(value), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
 }
 
 // Groups values by metric, as the format requires, and sums those with equal labels.
