@@ -1,5 +1,6 @@
 #include "scheduler/core/journal.h"
 
+#include <absl/strings/numbers.h>
 #include <google/protobuf/arena.h>
 
 #include "base/checksum.h"
@@ -12,7 +13,7 @@
 namespace handoff {
 namespace {
 
-// Keeps the start of `list`, within a budget of bytes. A cut inside a character would make the record unparsable.
+// Keeps the start of `list`, within a budget of bytes.
 void truncate_list(google::protobuf::RepeatedPtrField<std::string>* list, size_t max_bytes) {
   constexpr size_t kEntryBytes = 32;
   const int count = list->size();
@@ -96,18 +97,30 @@ void apply_graph_release(State& state, std::shared_ptr<Job>& job) {
   state.free_in_background(std::exchange(job, std::move(released)));
 }
 
+// A snapshot lists the cleanup of a results URL, which the end of `held_job` adds later, before the takeover.
 void inherit_store_prefixes(State& state, JobId job, JobId held_job) {
   for (const std::string& url : state.storage.list_prefixes(held_job)) {
+    if (state.storage.prefixes.at({held_job, url}) != 0) continue;
     state.storage.prefixes.erase({held_job, url});
     state.storage.prefixes[{job, url}] = 0;
   }
+}
+
+// Release 0.6.0 could write the cleanup of a results URL to a snapshot without its `results_epoch`. A prefix in a store
+// ends with a token, and so never with `#` and a number.
+uint64_t get_results_epoch(const pb::StorePrefixRecord& record) {
+  const size_t separator_index = record.url().rfind('#');
+  uint64_t epoch = 0;
+  const bool has_epoch =
+      separator_index != std::string::npos && absl::SimpleAtoi(record.url().substr(separator_index + 1), &epoch);
+  return has_epoch ? epoch : record.results_epoch();
 }
 
 void apply_store_prefix(State& state, const pb::StorePrefixRecord& record) {
   if (record.is_deleted()) {
     state.storage.prefixes.erase({record.job(), record.url()});
   } else {
-    state.storage.prefixes[{record.job(), record.url()}] = record.results_epoch();
+    state.storage.prefixes[{record.job(), record.url()}] = get_results_epoch(record);
   }
 }
 

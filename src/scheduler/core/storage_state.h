@@ -58,7 +58,7 @@ struct JobStorage {
 // What is to be deleted below one prefix.
 struct StoreDeletes {
   std::vector<std::string> urls;
-  JobId ended_job = 0;  // If not 0, the whole prefix goes.
+  absl::btree_set<JobId> ended_jobs;  // Its owners. If there is one, the whole prefix goes.
   // Of the DeleteStored in progress: its id, and how many of `urls` it has, which is 0 if it deletes the prefix.
   uint64_t order_id = 0;
   size_t ordered_url_count = 0;

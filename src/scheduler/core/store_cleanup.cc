@@ -22,6 +22,11 @@ void record_prefix(State& state, JobId job, const std::string& url, bool is_dele
 
 std::string get_results_url(const std::string& prefix) { return prefix.substr(0, prefix.rfind('#')); }
 
+// Returns 0 for a prefix in a store. Jobs share an entry if a results URL is deleted and so repeats an epoch.
+uint64_t get_results_epoch(const State& state, const std::string& prefix, const StoreDeletes& deletes) {
+  return state.storage.prefixes.at({*deletes.ended_jobs.rbegin(), prefix});
+}
+
 // Each receipt answers one order. Any other order may have left an upload that no record names.
 bool may_have_unfinished_export(const Job& job) {
   return job.totals.export_sequence() > 0 &&
@@ -34,7 +39,7 @@ bool may_have_unfinished_export(const Job& job) {
 bool schedule_repeat(const State& state, const std::string& prefix, StoreDeletes& deletes) {
   constexpr TimeUs kSignatureLifetimeUs = 900 * kSecond;
   constexpr TimeUs kMinIntervalUs = 5 * kSecond;
-  if (state.storage.prefixes.at({deletes.ended_job, prefix}) == 0 || !prefix.starts_with("s3://")) return false;
+  if (get_results_epoch(state, prefix, deletes) == 0 || !prefix.starts_with("s3://")) return false;
   if (!deletes.first_done_at) deletes.first_done_at = state.now;
   const TimeUs elapsed_us = state.now - *deletes.first_done_at;
   deletes.failures.retry_at = state.now + std::max(elapsed_us, kMinIntervalUs);
@@ -44,6 +49,15 @@ bool schedule_repeat(const State& state, const std::string& prefix, StoreDeletes
 StoreDeletes& edit_deletes(State& state, const std::string& prefix) {
   state.storage.due_deletes.insert(prefix);
   return state.storage.deletes[prefix];
+}
+
+// The orders that an earlier owner has caused did not see what `job` wrote.
+void add_ended_job(State& state, const std::string& prefix, JobId job) {
+  StoreDeletes& deletes = edit_deletes(state, prefix);
+  if (!deletes.ended_jobs.insert(job).second || deletes.ended_jobs.size() == 1) return;
+  deletes.has_new_writer = true;
+  deletes.failures = {};
+  deletes.first_done_at.reset();
 }
 
 // After a restart of the scheduler, any worker that has not reported yet may be writing.
@@ -64,12 +78,12 @@ WorkerEntry* choose_deleting_worker(State& state) {
 void send_delete(State& state, const std::string& prefix, StoreDeletes& deletes, WorkerEntry& worker) {
   constexpr size_t kMaxUrlCount = 1000;
   deletes.order_id = add_storage_order(state, worker, {.kind = StorageKind::kDelete, .url = prefix});
-  deletes.ordered_url_count = deletes.ended_job != 0 ? 0 : std::min(deletes.urls.size(), kMaxUrlCount);
+  deletes.ordered_url_count = !deletes.ended_jobs.empty() ? 0 : std::min(deletes.urls.size(), kMaxUrlCount);
   deletes.has_new_writer = false;
   pb::DeleteStored& message = *state.outbox.add_message(worker)->mutable_delete_stored();
   message.set_order_id(deletes.order_id);
-  if (deletes.ended_job != 0) {
-    message.set_results_epoch(state.storage.prefixes.at({deletes.ended_job, prefix}));
+  if (!deletes.ended_jobs.empty()) {
+    message.set_results_epoch(get_results_epoch(state, prefix, deletes));
     message.results_epoch() == 0 ? message.set_prefix_url(prefix) : message.set_results_url(get_results_url(prefix));
   }
   for (const std::string& url : deletes.urls | std::views::take(deletes.ordered_url_count)) message.add_urls(url);
@@ -115,7 +129,7 @@ void delete_store_prefixes(State& state, JobId job) {
     record_prefix(state, job, fmt::format("{}#{}", ending_job->graph->get_results_url(), epoch), /*is_deleted=*/false,
                   epoch);
   }
-  for (const std::string& prefix : state.storage.list_prefixes(job)) edit_deletes(state, prefix).ended_job = job;
+  for (const std::string& prefix : state.storage.list_prefixes(job)) add_ended_job(state, prefix, job);
 }
 
 void repeat_prefix_deletes(State& state, const pb::Hello& hello) {
@@ -137,7 +151,7 @@ void repeat_prefix_deletes(State& state, const pb::Hello& hello) {
 
 void restore_store_cleanup(State& state) {
   for (const auto& [job, prefix] : state.storage.prefixes | std::views::keys) {
-    if (state.find_live_job(job) == nullptr) edit_deletes(state, prefix).ended_job = job;
+    if (state.find_live_job(job) == nullptr) add_ended_job(state, prefix, job);
   }
 }
 
@@ -147,7 +161,7 @@ void send_store_deletes(State& state) {
     if (entry == state.storage.deletes.end()) continue;
     StoreDeletes& deletes = entry->second;
     if (deletes.order_id != 0 || state.now < deletes.failures.retry_at ||
-        (deletes.ended_job != 0 && may_have_writer(state, prefix)))
+        (!deletes.ended_jobs.empty() && may_have_writer(state, prefix)))
       continue;
     WorkerEntry* worker = choose_deleting_worker(state);
     if (worker == nullptr) return;
@@ -165,9 +179,9 @@ void finish_store_delete(State& state, const std::string& prefix, const pb::Stor
   deletes.urls.erase(deletes.urls.begin(), deletes.urls.begin() + static_cast<ptrdiff_t>(deletes.ordered_url_count));
   if (deletes.ordered_url_count == 0 && !deletes.has_new_writer) {
     if (schedule_repeat(state, prefix, deletes)) return;
-    record_prefix(state, deletes.ended_job, prefix, /*is_deleted=*/true);
+    for (const JobId job : deletes.ended_jobs) record_prefix(state, job, prefix, /*is_deleted=*/true);
     state.storage.deletes.erase(prefix);
-  } else if (deletes.urls.empty() && deletes.ended_job == 0) {
+  } else if (deletes.urls.empty() && deletes.ended_jobs.empty()) {
     state.storage.deletes.erase(prefix);
   }
 }
@@ -175,7 +189,7 @@ void finish_store_delete(State& state, const std::string& prefix, const pb::Stor
 bool has_untried_store_deletes(const State& state) {
   return std::ranges::any_of(state.storage.deletes, [&](const auto& entry) {
     const auto& [prefix, deletes] = entry;
-    return deletes.ended_job != 0 && deletes.failures.count == 0 && !deletes.first_done_at &&
+    return !deletes.ended_jobs.empty() && deletes.failures.count == 0 && !deletes.first_done_at &&
            !may_have_writer(state, prefix);
   });
 }
