@@ -175,7 +175,7 @@ Verdict validate_report(const State& state, const Job& job, TaskIndex task, cons
   // While a silent worker may return with the lost outputs, a rerun uses no retry and causes no rollback.
   if (row.has_committed() && !row.is_stale && (!is_complete || changes_outputs(job, task, report))) {
     if (can_discard_rerun(state, job, task)) return Verdict::kDiscard;
-    if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(job, task))
+    if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(state, job, task))
       return Verdict::kDefer;
     // An absent worker may return with the bytes from which a task with rerun=never has made its outputs.
     if (is_complete && find_oldest_absent_inventory(state, job) && find_contradicted_task(job, task, report))

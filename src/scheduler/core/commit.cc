@@ -17,9 +17,10 @@
 namespace handoff {
 namespace {
 
-bool has_outdated_producer(const Job& job, TaskIndex task) {
-  return std::ranges::any_of(job.graph->get_inputs(task),
-                             [&](ObjectIndex input) { return !job.is_current(job.graph->get_producer(input)); });
+bool has_outdated_producer(const State& state, const Job& job, TaskIndex task) {
+  return job.outdated_input_cursors.has_match(
+      task, job.graph->get_inputs(task), state.metrics.lookup_count,
+      [&](ObjectIndex input) { return !job.is_current(job.graph->get_producer(input)); });
 }
 
 // Call after the task's is_stale, has_stale_ancestor or has_committed changed. The outputs of a committed task with a
@@ -34,12 +35,17 @@ void propagate_staleness(State& state, Job& job, TaskIndex origin) {
       update_availability(state, job, output);
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
         if (!job.get_row(consumer).has_committed() || job.tasks[consumer].has_stale_ancestor == is_outdated) continue;
-        if (!is_outdated && has_outdated_producer(job, consumer)) continue;
+        if (!is_outdated && has_outdated_producer(state, job, consumer)) continue;
         job.tasks[consumer].has_stale_ancestor = is_outdated;
         stack.push_back(consumer);
       }
     }
   }
+}
+
+bool has_unsaved_output(State& state, const Job& job, TaskIndex task) {
+  return job.unsaved_output_cursors.has_match(task, job.get_outputs(task), state.metrics.lookup_count,
+                                              [&](ObjectIndex output) { return !is_saved(state, job, output); });
 }
 
 // Handles a consumer that has read, or is reading, the old bytes of `input`.
@@ -223,7 +229,7 @@ void commit_outputs(State& state, Job& job, TaskIndex task, TaskRow row, WorkerE
   row.is_stale = false;
   row.has_receipt = false;
   job.tasks[task].has_stale_ancestor =
-      is_rollback_in_progress && row.has_committed() && has_outdated_producer(job, task);
+      is_rollback_in_progress && row.has_committed() && has_outdated_producer(state, job, task);
   for (size_t index = 0; index < outputs.size(); ++index) {
     outputs[index].delivery = job.get_object_row(job.graph->get_first_output(task) + index).delivery;
   }
@@ -296,7 +302,7 @@ bool is_saved(State& state, const Job& job, ObjectIndex output) {
 void finish_saving(State& state, Job& job, TaskIndex task) {
   if (job.get_row(task).state != TaskState::kSaving) return;
   // The commit of rerun=never is final, so it waits for the outcome of a rollback that may still reach its inputs.
-  if (!job.can_rerun(task) && job.counts.stale_task_count > 0 && has_outdated_producer(job, task)) {
+  if (!job.can_rerun(task) && job.counts.stale_task_count > 0 && has_outdated_producer(state, job, task)) {
     const auto has_failed_rollback = [&](ObjectIndex input) {
       const TaskRow& row = job.get_row(job.graph->get_producer(input));
       return row.is_stale && row.state == TaskState::kFailed;
@@ -305,17 +311,19 @@ void finish_saving(State& state, Job& job, TaskIndex task) {
       discard_unsaved_outputs(state, job, task);
     return;
   }
-  // Outputs are saved roughly in order, so starting with the last one keeps the total time linear.
-  for (const ObjectIndex output : job.get_outputs(task) | std::views::reverse) {
-    if (!is_saved(state, job, output)) return;
-  }
-  mark_saved(state, job, task);
+  if (!has_unsaved_output(state, job, task)) mark_saved(state, job, task);
+}
+
+void handle_saved_output(State& state, Job& job, ObjectIndex output) {
+  const TaskIndex task = job.graph->get_producer(output);
+  if (job.get_row(task).state == TaskState::kSaving && !has_unsaved_output(state, job, task))
+    finish_saving(state, job, task);
 }
 
 void mark_saved(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.get_row(task);
   row.state = TaskState::kDone;
-  job.tasks[task].has_stale_ancestor = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);
+  job.tasks[task].has_stale_ancestor = job.counts.stale_task_count > 0 && has_outdated_producer(state, job, task);
   update_task(state, job, task, row, job.is_upload(task) ? copy_output_rows(job, task) : std::vector<ObjectRow>());
   if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);
 }

@@ -20,6 +20,8 @@ std::optional<TaskIndex> find_contradicted_task(const Job& job, TaskIndex task, 
 bool is_saved(State& state, const Job& job, ObjectIndex output);
 // Ends the state kSaving of `task` once its needed outputs have their durable copies.
 void finish_saving(State& state, Job& job, TaskIndex task);
+// Calls finish_saving for the producer, unless it has an unsaved output. That takes amortized constant time.
+void handle_saved_output(State& state, Job& job, ObjectIndex output);
 // Moves `task` from kSaving to kDone, whatever copies its outputs have.
 void mark_saved(State& state, Job& job, TaskIndex task);
 

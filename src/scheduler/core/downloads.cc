@@ -33,7 +33,7 @@ void handle_new_copy(State& state, Job& job, ObjectIndex object, const WorkerEnt
                              first_holder.get_replica_state(key) == ReplicaState::kDurable;
   if (!is_replicated) state.worklists.underreplicated_objects.push_back(key);
   if (worker.get_replica_state(key) != ReplicaState::kDurable) return;
-  finish_saving(state, job, job.graph->get_producer(object));
+  handle_saved_output(state, job, object);
   for (const WorkerIndex holder : job.objects[object].holders | std::views::take(2)) {
     state.notify_load(state.get_worker(holder));  // Its replica may be redundant now.
   }

@@ -16,6 +16,7 @@
 #include "scheduler/core/holder_list.h"
 #include "scheduler/core/journaled_job.h"
 #include "scheduler/core/prefix_peak_tree.h"
+#include "scheduler/core/scan_cursors.h"
 #include "scheduler/core/storage_state.h"
 #include "scheduler/core/worker_entry.h"
 
@@ -201,6 +202,9 @@ struct Job {
   absl::flat_hash_map<TaskIndex, std::vector<ObjectIndex>> reduced_inputs;  // See get_inputs.
   absl::btree_set<uint64_t> environment_hashes;                  // Known to be part of journaled.environment.
   absl::btree_map<TaskIndex, std::string> background_processes;  // As in AttemptStarted, if not empty.
+  ScanCursors unsaved_output_cursors;
+  ScanCursors lost_output_cursors;
+  ScanCursors outdated_input_cursors;
   uint32_t ready_task_count = 0;
   uint32_t delayed_task_count = 0;
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.

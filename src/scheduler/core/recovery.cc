@@ -147,7 +147,7 @@ bool should_continue_rerun(State& state, const Job& job, TaskIndex task) {
 }
 
 void release_object(State& state, Job& job, ObjectIndex object) {
-  cancel_unneeded_rerun(state, job, job.graph->get_producer(object));
+  review_rerun(state, job, job.graph->get_producer(object));
   collect_garbage(state, job, object);
 }
 
@@ -222,10 +222,11 @@ void expire_missing_objects(State& state) {
   }
 }
 
-bool is_rerun_unneeded(const Job& job, TaskIndex task) {
+bool is_rerun_unneeded(const State& state, const Job& job, TaskIndex task) {
   const TaskRow& row = job.get_row(task);
   return row.has_committed() && !row.is_stale &&
-         std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) { return job.is_lost(output); });
+         !job.lost_output_cursors.has_match(task, job.get_outputs(task), state.metrics.lookup_count,
+                                            [&](ObjectIndex output) { return job.is_lost(output); });
 }
 
 bool can_discard_rerun(const State& state, const Job& job, TaskIndex task) {
@@ -234,17 +235,24 @@ bool can_discard_rerun(const State& state, const Job& job, TaskIndex task) {
     return health.unreachable_count == 0 || state.now - health.last_failed_to_serve_at > state.options.lease_us;
   };
   // A consumer that an unprocessed loss reopens may still need it.
-  return !state.may_have_unprocessed_loss() && is_rerun_unneeded(job, task) &&
+  return !state.may_have_unprocessed_loss() && is_rerun_unneeded(state, job, task) &&
          has_trusted_holders(state, job, task, is_trusted);
 }
 
 void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
+  state.worklists.unneeded_reruns.erase(job.get_key(task));
+  review_rerun(state, job, task);
+}
+
+void review_rerun(State& state, Job& job, TaskIndex task) {
   if (job.get_row(task).state > TaskState::kAssigned) return;
   for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
     const TaskIndex next = stack.back();
     stack.pop_back();
     const TaskState task_state = job.get_row(next).state;
-    if (task_state > TaskState::kAssigned || !is_rerun_unneeded(job, next)) continue;
+    if (task_state > TaskState::kAssigned || job.get_row(next).is_revoked ||
+        state.worklists.unneeded_reruns.contains(job.get_key(next)) || !is_rerun_unneeded(state, job, next))
+      continue;
     const bool is_assigned = task_state == TaskState::kAssigned;
     if ((is_assigned && !can_discard_rerun(state, job, next)) || should_continue_rerun(state, job, next)) {
       state.worklists.unneeded_reruns.insert(job.get_key(next));

@@ -15,11 +15,14 @@ void review_all_objects(State& state);
 void expire_missing_objects(State& state);
 
 // Whether `task` has committed, and none of its outputs is stale, or both needed and lost.
-bool is_rerun_unneeded(const Job& job, TaskIndex task);
+bool is_rerun_unneeded(const State& state, const Job& job, TaskIndex task);
 // Whether that is certain enough to discard an attempt: each needed output has a holder that responds.
 bool can_discard_rerun(const State& state, const Job& job, TaskIndex task);
 // Cancels the rerun of `task` and of its ancestors, as far as they are not needed.
 void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task);
+// The same, for an event of one output. It leaves a task in Worklists::unneeded_reruns to the next slow tick, and so
+// takes amortized constant time.
+void review_rerun(State& state, Job& job, TaskIndex task);
 // Fails `task` for good, with `row` as the rest of its row. An empty `cause` adds no error to the job.
 void fail_task(State& state, Job& job, TaskIndex task, TaskRow row, const std::string& cause);
 // Schedules the recovery of the unavailable inputs of `task`, which fails the task if that is impossible.

@@ -247,7 +247,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     if (const ReplicaState listed_state = worker.get_replica_state(key); listed_state == ReplicaState::kAbsent) {
       add_replica(state, *job, object, worker, entry.id().attempt(), reported_states.at(from_proto(entry.id())));
       cancel_push(state, *job, object);
-      cancel_unneeded_rerun(state, *job, producer);
+      review_rerun(state, *job, producer);
       state.worklists.released_objects.push_back(key);
     } else if (listed_state == ReplicaState::kCache && !entry.is_cache()) {
       replace_replica(state, *job, object, worker, entry.id().attempt());

@@ -97,7 +97,7 @@ struct State {
   LogStore logs;
   LogRateLimiter log_rate_limiter;
   Outbox outbox;
-  SchedulerMetrics metrics;
+  mutable SchedulerMetrics metrics;  // A search counts its work.
   Worklists worklists;
   AdmissionState admission;
   ClusterProtection protection;

@@ -46,7 +46,7 @@ void add_stored_copy(State& state, Job& job, ObjectIndex object, const std::stri
   cancel_push(state, job, object);
   state.worklists.released_objects.push_back(key);
   state.worklists.underreplicated_objects.push_back(key);
-  finish_saving(state, job, job.graph->get_producer(object));
+  handle_saved_output(state, job, object);
 }
 
 // Forgets the copy that get_stored_url returns. The file of a result belongs to the user, and stays.
