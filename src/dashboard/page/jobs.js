@@ -2,10 +2,9 @@
 
 const ARRAY_TITLES = ["Array", "", "Finished", "Assigned", "Failed", "Mean time", "ETA"];
 
-const decodeBytes = (base64) => new TextDecoder().decode(Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0)));
 // Matches a terminal's control sequences: CSI (colors, cursor), OSC (titles, links) and the short ones.
 const ESCAPE_SEQUENCE = /\x1b(?:\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(?:\x07|\x1b\\)?|[ -/]*[0-~])/g;
-const decodeLog = (base64) => decodeBytes(base64).replace(ESCAPE_SEQUENCE, "").replace(/\r\n?/g, "\n");
+const formatLog = (text) => text.replace(ESCAPE_SEQUENCE, "").replace(/\r\n?/g, "\n");
 const createCommand = (text) => createElement("code", "", text);
 
 // `omittedCount` is the part of `total` that is skipped or absent.
@@ -36,7 +35,7 @@ function createFailure({ task_name: name, message, exit }, error = message) {
     createElement("p", "error", error),
     ...logs.flatMap(([stream, tail]) => [
       createElement("p", "muted", `End of ${stream}`),
-      createElement("div", "log", createElement("pre", "", decodeLog(tail))),
+      createElement("div", "log", createElement("pre", "", formatLog(tail))),
     ]),
     ...(logs.length ? [] : [createElement("p", "muted", "It printed nothing")]));
   return setAttribute(failure, "data-key", name);

@@ -1,4 +1,4 @@
-// Polls the scheduler and renders the totals, the jobs and the worker table. 64-bit integers arrive as strings.
+// Polls the scheduler and renders the totals, the jobs and the worker table.
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_AGE_SECONDS = 8;
