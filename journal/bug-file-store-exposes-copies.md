@@ -12,4 +12,4 @@
 **Cost:** The workers of a cluster that uses a `file://` store must run as one user.
 
 **Rejected:** Making all of `.handoff` private, as in a results directory. The client and the workers both write there, and they may be different
-users. So the manifests and definitions at a URL follow the umask like the results. They have names, digests and definitions, but no file's contents.
+users. So the manifests and definitions at a URL follow the umask like the results. They have names and digests, but no file's contents.

@@ -24,7 +24,7 @@ void find_sources_in_listings(Storage& storage, std::span<const std::string> url
   std::map<std::string_view, std::vector<size_t>> indexes_by_directory;
   for (size_t index = 0; index < urls.size(); ++index) {
     const std::string_view url = urls[index];
-    if (!sources[index].ok() && url.starts_with("s3://") && !url.ends_with('/'))
+    if (!sources[index].ok() && has_scheme(url, UrlScheme::kS3) && !url.ends_with('/'))
       indexes_by_directory[url.substr(0, url.rfind('/') + 1)].push_back(index);
   }
   for (const auto& [directory, indexes] : indexes_by_directory) {
@@ -33,7 +33,8 @@ void find_sources_in_listings(Storage& storage, std::span<const std::string> url
         storage.list_objects(directory, {.is_recursive = false, .max_count = kMaxKeysPerSource * indexes.size()});
     if (absl::IsUnavailable(entries.status())) reject_job("{}", get_message(entries.status()));
     if (!entries.ok()) continue;
-    for (const size_t index : indexes) {
+    // The permission to list does not include that to read, which the lookup of the first source checks.
+    for (const size_t index : std::span(indexes).subspan(1)) {
       const std::string name = urls[index].substr(directory.size());
       const auto entry = std::ranges::lower_bound(*entries, name, {}, &ObjectInfo::name);
       if (entry != entries->end() && entry->name == name) set_source(sources[index], entry->version, entry->size_bytes);
@@ -59,7 +60,7 @@ Sources read_import_sources(std::span<const std::string> urls, const CompileOpti
   for (size_t index = 0; index < urls.size(); ++index) {
     if (!sources[index].ok()) remaining_urls.push_back(urls[index]);
   }
-  Sources remaining_sources = read_versions_for_submit(*storage, remaining_urls);
+  Sources remaining_sources = read_versions_for_submit(*storage, remaining_urls, kMountTimeoutUs, SourceUse::kImport);
   auto next_source = remaining_sources.begin();
   for (absl::StatusOr<pb::VersionedSource>& source : sources) {
     if (!source.ok()) source = std::move(*next_source++);
@@ -79,7 +80,7 @@ std::string parse_store_url(std::string_view text) {
   if (!url.ok()) reject_key({"store"}, "{}: {}", kForms, get_message(url.status()));
   if (url->is_http() || (url->scheme == UrlScheme::kFile && url->path.find_first_not_of('/') == std::string::npos))
     reject_key({"store"}, "{}, and is {}", kForms, quote_text(describe_url(text)));
-  return std::string(text.substr(0, text.find_last_not_of('/') + 1));
+  return normalize_url(text);
 }
 
 std::string get_default_store_url(std::string_view results_location) {

@@ -36,7 +36,7 @@ static_assert(sizeof(Report) <= PIPE_BUF);
 
 // Writes a Report to `descriptor` for every `stride`-th of `indexes`, and exits.
 [[noreturn]] void report_versions(std::span<const std::string> locations, std::span<const size_t> indexes,
-                                  size_t stride, int descriptor) {
+                                  size_t stride, SourceUse use, int descriptor) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   // A blocked process must not keep the parent's output or locks open.
   ::dup2(descriptor, STDIN_FILENO);
@@ -48,9 +48,12 @@ static_assert(sizeof(Report) <= PIPE_BUF);
   };
   FileStorage files;
   for (size_t offset = 0; offset < indexes.size(); offset += stride) {
-    const absl::StatusOr<SourceState> state = read_source_state(files, locations[indexes[offset]], [&] {
-      if (get_time_us() - reported_at_us > kPollIntervalMs * kMillisecond) write_report({});
-    });
+    const absl::StatusOr<SourceState> state = read_source_state(
+        files, locations[indexes[offset]],
+        [&] {
+          if (get_time_us() - reported_at_us > kPollIntervalMs * kMillisecond) write_report({});
+        },
+        use);
     Report report{.index = indexes[offset], .code = state.status().code()};
     if (state.ok()) {
       report.size_bytes = state->source.size_bytes();
@@ -89,7 +92,7 @@ bool read_reports(int descriptor, std::span<const std::string> locations, TimeUs
 
 // Sets the elements `indexes` of `sources`. Returns why it has left some as they were.
 absl::Status read_path_versions(std::span<const std::string> locations, std::span<const size_t> indexes,
-                                TimeUs timeout_us, Sources* sources) {
+                                TimeUs timeout_us, SourceUse use, Sources* sources) {
   int descriptors[2];
   if (::pipe2(descriptors, O_CLOEXEC) != 0) return make_errno_status(errno, "pipe2");
   FileDescriptor read_end(descriptors[0]);
@@ -99,7 +102,7 @@ absl::Status read_path_versions(std::span<const std::string> locations, std::spa
   const size_t process_count = std::min(indexes.size(), kMaxProcessCount);
   for (size_t process = 0; process < process_count; ++process) {
     const pid_t child_id = ::fork();
-    if (child_id == 0) report_versions(locations, indexes.subspan(process), process_count, write_end.get());
+    if (child_id == 0) report_versions(locations, indexes.subspan(process), process_count, use, write_end.get());
     if (child_id < 0) status = make_errno_status(errno, "fork");
     if (child_id > 0) child_ids.push_back(child_id);
   }
@@ -115,18 +118,19 @@ absl::Status read_path_versions(std::span<const std::string> locations, std::spa
 
 }  // namespace
 
-Sources read_versions_for_submit(Storage& storage, std::span<const std::string> locations, TimeUs mount_timeout_us) {
+Sources read_versions_for_submit(Storage& storage, std::span<const std::string> locations, TimeUs mount_timeout_us,
+                                 SourceUse use) {
   std::vector<size_t> path_indexes;
   std::vector<size_t> url_indexes;
   std::vector<std::string> urls;
   for (size_t index = 0; index < locations.size(); ++index) {
-    const bool is_path = convert_to_url(locations[index]).starts_with("file://");
+    const bool is_path = has_scheme(convert_to_url(locations[index]), UrlScheme::kFile);
     (is_path ? path_indexes : url_indexes).push_back(index);
     if (!is_path) urls.push_back(locations[index]);
   }
   Sources sources(locations.size(), absl::CancelledError());
   if (!path_indexes.empty()) {
-    const absl::Status status = read_path_versions(locations, path_indexes, mount_timeout_us, &sources);
+    const absl::Status status = read_path_versions(locations, path_indexes, mount_timeout_us, use, &sources);
     for (const size_t index : path_indexes) {
       if (absl::IsCancelled(sources[index].status()))
         sources[index] = absl::UnavailableError(fmt::format("{}: {}", locations[index], get_message(status)));

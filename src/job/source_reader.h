@@ -13,6 +13,7 @@ namespace handoff {
 // uninterruptible call, as on a FUSE mount, keeps its process from exiting.
 std::vector<absl::StatusOr<pb::VersionedSource>> read_versions_for_submit(Storage& storage,
                                                                           std::span<const std::string> locations,
-                                                                          TimeUs mount_timeout_us = kMountTimeoutUs);
+                                                                          TimeUs mount_timeout_us = kMountTimeoutUs,
+                                                                          SourceUse use = SourceUse::kExternal);
 
 }  // namespace handoff

@@ -254,10 +254,14 @@ std::string encode_as_component(std::string_view value) {
   return find_component_problem(encoded) ? format_checksum(hash_bytes(value)) : encoded;
 }
 
-// Escapes the values of `axes` for an HTTP URL, in which a `?`, `#` or `%` of a cell would otherwise be syntax.
-Assignment escape_values(const AxisList& axes, Assignment assignment, GraphBuilder* builder) {
-  for (const AxisId axis : axes)
-    assignment[axis] = builder->intern_string(escape_url_text(builder->get_data().get_string(assignment[axis]), "/:"));
+// Escapes the values of `axes` for an HTTP URL, in which a `?`, `#` or `%` of a cell would otherwise be syntax. A value
+// with which `url` starts, and which has its scheme, is a URL already.
+Assignment escape_values(const AxisList& axes, Assignment assignment, std::string_view url, GraphBuilder* builder) {
+  for (const AxisId axis : axes) {
+    const std::string_view value = builder->get_data().get_string(assignment[axis]);
+    if (!is_url(value) || !url.starts_with(value))
+      assignment[axis] = builder->intern_string(escape_url_text(value, "/:"));
+  }
   return assignment;
 }
 
@@ -312,7 +316,6 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
   const NamePattern pattern(path, space);
   ExpandedArray array{name, pattern.get_axes()};
   for (const AxisId axis : array.axes) array.filter.push_back({axis, kEmptyString, /*is_negated=*/true});
-  const bool is_http = path.starts_with("http://") || path.starts_with("https://");
   const uint32_t template_index = builder->add_file_template(array.axes.size());
   add_tasks(
       space, data, &array, [](const Selection&, Assignment*) {},
@@ -327,7 +330,12 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
           values.push_back(fits_line ? value : StringId{values[index]});
         }
         std::string source;
-        pattern.render_text(is_http ? escape_values(array.axes, *assignment, builder) : *assignment, data, &source);
+        pattern.render_text(*assignment, data, &source);
+        if (is_http_url(source)) {
+          const Assignment escaped = escape_values(array.axes, *assignment, source, builder);
+          source.clear();
+          pattern.render_text(escaped, data, &source);
+        }
         builder->add_file(template_index, output_list, values, source, location);
       });
   return array;

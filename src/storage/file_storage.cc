@@ -79,6 +79,8 @@ class DirectoryLister {
     HANDOFF_RETURN_IF_ERROR(CancellationScope::check_token());
     const std::string path = root_ + name;
     const auto attributes = read_attributes(AT_FDCWD, path, options_.follows_links ? 0 : AT_SYMLINK_NOFOLLOW);
+    if (options_.requires_readable_files && !(attributes.ok() && S_ISDIR(attributes->stx_mode)))
+      HANDOFF_RETURN_IF_ERROR(check_readable_file(path));
     if (!attributes.ok())
       return is_missing(attributes.status()) ? absl::OkStatus() : add_context(attributes.status(), name);
     ObjectInfo info = describe_file(*attributes);
@@ -189,6 +191,20 @@ absl::Status convert_file_error(const absl::Status& status, std::string_view url
 absl::Status convert_write_error(const absl::Status& status, std::string_view url) {
   const absl::Status converted = convert_file_error(status, url);
   return absl::IsNotFound(converted) ? replace_code(converted, absl::StatusCode::kPermissionDenied) : converted;
+}
+
+absl::Status check_readable_file(const std::string& path) {
+  const std::string url = convert_to_url(path);
+  struct stat status;
+  if (::stat(path.c_str(), &status) != 0) {
+    const int error = errno;
+    const bool is_link = ::lstat(path.c_str(), &status) == 0;
+    return convert_file_error(make_errno_status(error, is_link ? "the target of this symbolic link" : "stat"), url);
+  }
+  if (!S_ISREG(status.st_mode))
+    return make_storage_error(absl::StatusCode::kInvalidArgument, url, "it is neither a regular file nor a directory");
+  if (::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0) return absl::OkStatus();
+  return convert_file_error(make_errno_status(errno, "read"), url);
 }
 
 absl::Status make_synced_directories(const fs::path& directory, mode_t mode) {

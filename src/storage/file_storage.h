@@ -29,6 +29,9 @@ absl::Status convert_file_error(const absl::Status& status, std::string_view url
 // Likewise for a write, for which a directory that is missing or is a file is a refusal.
 absl::Status convert_write_error(const absl::Status& status, std::string_view url);
 
+// Fails unless `path`, through symbolic links, is a regular file that this process may read.
+absl::Status check_readable_file(const std::string& path);
+
 // Creates `directory` with `mode` and its missing ancestors with the permissions of the umask, and syncs the new
 // entries.
 absl::Status make_synced_directories(const std::filesystem::path& directory, mode_t mode = kUserDirectoryMode);

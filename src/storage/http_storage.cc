@@ -1,6 +1,8 @@
 #include "storage/http_storage.h"
 
-#include <filesystem>
+#include <absl/strings/str_split.h>
+
+#include <mutex>
 
 #include "storage/ranged_download.h"
 #include "storage/retry.h"
@@ -10,15 +12,30 @@ namespace {
 
 constexpr int kMaxRedirectCount = 10;
 
+std::string remove_query(const std::string& target) { return target.substr(0, target.find('?')); }
+
+// As in RFC 3986, section 5.2.4, which keeps empty segments. `path` starts with a slash.
+std::string remove_dot_segments(const std::string& path) {
+  std::string result;
+  bool ends_with_dots = false;
+  for (const absl::string_view segment : absl::StrSplit(path.substr(1), '/')) {
+    ends_with_dots = segment == "." || segment == "..";
+    if (segment == ".." && !result.empty()) result.erase(result.rfind('/'));
+    if (!ends_with_dots) result += '/' + std::string(segment);
+  }
+  return ends_with_dots ? result + '/' : result;
+}
+
 absl::StatusOr<Url> resolve_location(const Url& base, std::string_view location) {
   const std::string scheme = base.scheme == UrlScheme::kHttps ? "https:" : "http:";
   std::string text(location);
   if (location.starts_with("//")) {
     text = scheme + text;
   } else if (!is_url(location)) {
-    const std::filesystem::path base_path = base.path.substr(0, base.path.find('?'));
-    const std::string path = text.substr(0, text.find('?'));
-    text.replace(0, path.size(), path.empty() ? base_path : (base_path.parent_path() / path).lexically_normal());
+    const std::string base_path = remove_query(base.path);
+    const std::string path = text.substr(0, text.find_first_of("?#"));
+    const std::string directory = path.starts_with('/') ? "" : base_path.substr(0, base_path.rfind('/') + 1);
+    text.replace(0, path.size(), path.empty() ? base_path : remove_dot_segments(directory + path));
     text = fmt::format("{}//{}{}", scheme, base.authority, text);
   }
   HANDOFF_ASSIGN_OR_RETURN(Url target, parse_url(text));
@@ -28,19 +45,19 @@ absl::StatusOr<Url> resolve_location(const Url& base, std::string_view location)
 
 }  // namespace
 
-absl::Status HttpStorage::send_get(std::string_view url, const HttpHeaders& headers, const BodyHandler& on_body) {
-  HttpRequest request{.headers = headers, .on_body = on_body};
-  HANDOFF_ASSIGN_OR_RETURN(request.url, parse_url(url));
+absl::Status HttpStorage::send_get(std::string_view url, const HttpHeaders& headers, const BodyHandler& on_body,
+                                   Url* target) {
   const auto follow_redirects = [&] {
     for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
-      HANDOFF_ASSIGN_OR_RETURN(const HttpResponse response, client_.send_request(request));
+      HANDOFF_ASSIGN_OR_RETURN(const HttpResponse response,
+                               client_.send_request({.url = *target, .headers = headers, .on_body = on_body}));
       if (response.is_success()) return absl::OkStatus();
       const std::string_view location = response.get_header("location");
       if (response.status_code / 100 != 3 || location.empty()) {
         return absl::Status(convert_http_status(response.status_code),
                             fmt::format("the server has answered with HTTP status {}", response.status_code));
       }
-      HANDOFF_ASSIGN_OR_RETURN(request.url, resolve_location(request.url, location));
+      HANDOFF_ASSIGN_OR_RETURN(*target, resolve_location(*target, location));
     }
     return absl::PermissionDeniedError(fmt::format("it has more than {} redirects", kMaxRedirectCount));
   };
@@ -56,15 +73,37 @@ absl::StatusOr<ObjectInfo> HttpStorage::stat_object(std::string_view url) {
       // The server may have ignored the range.
       return response.get_header("content-length") == "1" ? absl::OkStatus() : absl::CancelledError();
     };
-    absl::Status status = send_get(url, {{"range", "bytes=0-0"}}, on_body);
-    if (absl::IsOutOfRange(status)) status = send_get(url, {}, on_body);
+    HANDOFF_ASSIGN_OR_RETURN(Url target, parse_url(url));
+    absl::Status status = send_get(url, {{"range", "bytes=0-0"}}, on_body, &target);
+    if (absl::IsOutOfRange(status)) status = send_get(url, {}, on_body, &target);
     return info ? *info : status;
   });
 }
 
 absl::StatusOr<ObjectInfo> HttpStorage::download_object(std::string_view url, const DownloadOptions& options,
                                                         ByteSink sink) {
-  return download_in_ranges(url, options, retry_timeout_us_, std::bind_front(&HttpStorage::send_get, this, url), sink);
+  HANDOFF_ASSIGN_OR_RETURN(const Url origin, parse_url(url));
+  // A redirect may change its target, so all requests go to the one that has sent the first response.
+  std::mutex mutex;
+  std::optional<Url> resource;
+  const auto request_resource = [&](const HttpHeaders& headers, const BodyHandler& on_body) {
+    const std::optional<Url> first_target = (std::lock_guard(mutex), std::optional(resource));
+    Url target = first_target.value_or(origin);
+    const BodyHandler check_target = [&](const HttpResponse& response, std::string_view bytes) {
+      if (first_target && bytes.empty() && remove_query(target.path) != remove_query(first_target->path))
+        return absl::PermissionDeniedError("it has begun to redirect to another path during the download");
+      HANDOFF_RETURN_IF_ERROR(on_body(response, bytes));
+      if (bytes.empty()) (std::lock_guard(mutex), resource = target);
+      return absl::OkStatus();
+    };
+    const absl::Status status = send_get(url, headers, check_target, &target);
+    const bool is_redirected = first_target && *first_target != origin;
+    if (!is_redirected || !(absl::IsPermissionDenied(status) || absl::IsNotFound(status))) return status;
+    // The signature in the target's query may have expired.
+    target = origin;
+    return send_get(url, headers, check_target, &target);
+  };
+  return download_in_ranges(url, options, retry_timeout_us_, request_resource, sink);
 }
 
 }  // namespace handoff

@@ -33,8 +33,8 @@ class HttpStorage final : public Storage {
     return make_storage_error(absl::StatusCode::kInvalidArgument, url, "only s3:// and file:// URLs can be written");
   }
 
-  // A GetFunction that follows redirects.
-  absl::Status send_get(std::string_view url, const HttpHeaders& headers, const BodyHandler& on_body);
+  // Like a GetFunction, but starts at `*target`, follows redirects, and sets it to the URL of each request.
+  absl::Status send_get(std::string_view url, const HttpHeaders& headers, const BodyHandler& on_body, Url* target);
 
   const TimeUs retry_timeout_us_;
   HttpClient client_;

@@ -13,6 +13,8 @@
 namespace handoff {
 namespace {
 
+constexpr int kOk = 200;
+constexpr int kAccepted = 202;
 constexpr int kPartialContent = 206;
 // Until a download fails, the status of its job does not name the outage, and no other worker tries.
 constexpr TimeUs kMaxOutageWaitUs = 300 * kSecond;
@@ -29,8 +31,13 @@ std::optional<uint64_t> parse_number_after(std::string_view text, std::string_vi
 // Downloads the bytes from one offset to another, from one version of the object. Not thread-safe.
 class RangeReader {
  public:
-  RangeReader(std::string_view url, std::string version, uint64_t offset, uint64_t end_offset, ByteSink sink)
-      : url_(url), version_(std::move(version)), offset_(offset), end_offset_(end_offset), sink_(sink) {}
+  RangeReader(std::string_view url, const DownloadOptions& options, uint64_t offset, uint64_t end_offset, ByteSink sink)
+      : url_(url),
+        version_(options.expected_version),
+        size_bytes_(options.expected_size_bytes),
+        offset_(offset),
+        end_offset_(end_offset),
+        sink_(sink) {}
 
   // A range from offset 0 extends to the end of the object if the server ignores it.
   absl::Status read_range(TimeUs retry_timeout_us, const GetFunction& send_get) {
@@ -67,7 +74,8 @@ class RangeReader {
   absl::Status check_headers(const HttpResponse& response) {
     HANDOFF_ASSIGN_OR_RETURN(info_, describe_response(url_, response));
     if (version_.empty()) version_ = info_.version;
-    if (info_.version != version_) return describe_changed_version(url_, version_);
+    if (!size_bytes_) size_bytes_ = info_.size_bytes;
+    if (info_.version != version_ || info_.size_bytes != *size_bytes_) return describe_changed_version(url_, version_);
     const bool is_partial = response.status_code == kPartialContent;
     response_offset_ = is_partial ? parse_number_after(response.get_header("content-range"), " ").value_or(-1) : 0;
     if (response_offset_ > offset_)
@@ -88,6 +96,7 @@ class RangeReader {
 
   const std::string_view url_;
   std::string version_;
+  std::optional<uint64_t> size_bytes_;
   uint64_t offset_;
   uint64_t end_offset_;
   const ByteSink sink_;
@@ -124,6 +133,12 @@ std::string remove_quotes(std::string_view etag) {
 }
 
 absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpResponse& response) {
+  if (response.status_code != kOk && response.status_code != kPartialContent) {
+    // With 202, the server is still staging the file.
+    return make_storage_error(
+        response.status_code == kAccepted ? absl::StatusCode::kUnavailable : absl::StatusCode::kPermissionDenied, url,
+        fmt::format("the server has answered with HTTP status {} instead of the file", response.status_code));
+  }
   const std::optional<uint64_t> size_bytes = response.status_code == kPartialContent
                                                  ? parse_number_after(response.get_header("content-range"), "/")
                                                  : parse_number_after(response.get_header("content-length"), "");
@@ -134,7 +149,7 @@ absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpRes
                               "it has no version, because the server must send its size, and ETag or Last-Modified");
   }
   ObjectInfo info{.size_bytes = *size_bytes};
-  const bool has_strong_etag = etag.size() > 2 && (etag.starts_with('"') || url.starts_with("s3:"));
+  const bool has_strong_etag = etag.size() > 2 && (etag.starts_with('"') || has_scheme(url, UrlScheme::kS3));
   info.change_stamp = info.version =
       has_strong_etag ? remove_quotes(etag) : fmt::format("{}@{}{}", *size_bytes, time_text, etag);
   if (absl::Time time; absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", time_text, &time, nullptr))
@@ -147,7 +162,7 @@ absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpRes
 absl::StatusOr<ObjectInfo> download_in_ranges(std::string_view url, const DownloadOptions& options,
                                               TimeUs retry_timeout_us, const GetFunction& send_get, ByteSink sink) {
   const TimeUs started_at_us = get_time_us();
-  RangeReader first_range(url, options.expected_version, 0, kPartBytes, sink);
+  RangeReader first_range(url, options, 0, kPartBytes, sink);
   HANDOFF_RETURN_IF_ERROR(first_range.read_range(retry_timeout_us, send_get));
   const ObjectInfo& info = first_range.get_info();
   const uint64_t start_offset = first_range.get_offset();
@@ -161,7 +176,7 @@ absl::StatusOr<ObjectInfo> download_in_ranges(std::string_view url, const Downlo
     };
     // An error discards the bytes so far, so the part waits for as long as those have taken.
     const TimeUs timeout_us = std::max(retry_timeout_us, std::min(get_time_us() - started_at_us, kMaxOutageWaitUs));
-    return RangeReader(url, info.version, offset, offset + buffer.size(), append_bytes)
+    return RangeReader(url, {info.version, info.size_bytes}, offset, offset + buffer.size(), append_bytes)
         .read_range(timeout_us, send_get);
   };
   const auto deliver_part = [&](uint64_t, std::span<char> buffer) { return sink({buffer.data(), buffer.size()}); };

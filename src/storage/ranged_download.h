@@ -13,7 +13,8 @@ using GetFunction = std::function<absl::Status(const HttpHeaders& headers, const
 // Returns the code of storage.h for an HTTP status that is no success.
 absl::StatusCode convert_http_status(int status_code);
 
-// Reads the headers of a successful GET or HEAD. It is an error if they lack the size, or both ETag and Last-Modified.
+// Reads the headers of a successful GET or HEAD. It is an error if its status is neither 200 nor 206, or if they lack
+// the size, or both ETag and Last-Modified.
 absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpResponse& response);
 
 std::string remove_quotes(std::string_view etag);

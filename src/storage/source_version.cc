@@ -1,5 +1,6 @@
 #include "storage/source_version.h"
 
+#include <linux/openat2.h>
 #include <sys/stat.h>
 
 #include "base/file.h"
@@ -51,10 +52,10 @@ pb::VersionedSource describe_directory(const std::vector<ObjectInfo>& entries) {
 }
 
 // Returns the object's ObjectInfo::link_target, which the caller may put in place of the file.
-absl::StatusOr<std::string> download_to_path(Storage& storage, std::string_view url, const std::string& version,
+absl::StatusOr<std::string> download_to_path(Storage& storage, std::string_view url, const DownloadOptions& options,
                                              const fs::path& path) {
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL, kUserFileMode));
-  HANDOFF_ASSIGN_OR_RETURN(ObjectInfo info, storage.download_object(url, {version}, [&](std::string_view bytes) {
+  HANDOFF_ASSIGN_OR_RETURN(ObjectInfo info, storage.download_object(url, options, [&](std::string_view bytes) {
     return add_context(write_all(file.get(), bytes), path.native());
   }));
   if (info.is_executable && ::fchmod(file.get(), 0755) != 0) return make_errno_status(errno, path.native());
@@ -77,37 +78,74 @@ absl::Status check_entry_names(std::string_view url, const std::vector<ObjectInf
   return absl::OkStatus();
 }
 
-absl::Status download_entries(Storage& storage, std::string_view url, const std::vector<ObjectInfo>& entries,
-                              bool creates_links, const fs::path& directory) {
+// Returns the entries that stand for symbolic links.
+absl::StatusOr<std::vector<ObjectInfo>> download_entries(Storage& storage, std::string_view url,
+                                                         std::vector<ObjectInfo> entries, const fs::path& directory) {
   HANDOFF_RETURN_IF_ERROR(check_entry_names(url, entries));
   if (::mkdir(directory.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, directory.native());
-  return run_until_error(entries.size(), kConcurrentFileCount, [&](size_t index) {
-    const ObjectInfo& entry = entries[index];
+  HANDOFF_RETURN_IF_ERROR(run_until_error(entries.size(), kConcurrentFileCount, [&](size_t index) {
+    ObjectInfo& entry = entries[index];
     const fs::path path = directory / entry.name;
     HANDOFF_RETURN_IF_ERROR(make_directories(path.parent_path()));
-    if (entry.is_directory || (path.filename() == kEmptyDirectoryMarker && entry.size_bytes == 0))
+    if (entry.is_directory || !entry.link_target.empty() ||
+        (path.filename() == kEmptyDirectoryMarker && entry.size_bytes == 0))
       return absl::OkStatus();
-    std::string link_target = entry.link_target;
-    if (link_target.empty()) {
-      HANDOFF_ASSIGN_OR_RETURN(link_target, download_to_path(storage, join_url(url, entry.name), entry.version, path));
-    }
-    if (link_target.empty() || !creates_links) return absl::OkStatus();
+    HANDOFF_ASSIGN_OR_RETURN(entry.link_target,
+                             download_to_path(storage, join_url(url, entry.name), {entry.version}, path));
+    return absl::OkStatus();
+  }));
+  std::erase_if(entries, [](const ObjectInfo& entry) { return entry.link_target.empty(); });
+  return entries;
+}
+
+absl::Status create_links(std::span<const ObjectInfo> links, const fs::path& directory) {
+  for (const ObjectInfo& link : links) {
+    const fs::path path = directory / link.name;
     ::unlink(path.c_str());
-    return ::symlink(link_target.c_str(), path.c_str()) == 0 ? absl::OkStatus()
-                                                             : make_errno_status(errno, path.native());
-  });
+    if (::symlink(link.link_target.c_str(), path.c_str()) != 0) return make_errno_status(errno, path.native());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status describe_missing_target(std::string_view url, std::string_view link_target) {
+  return make_storage_error(
+      absl::StatusCode::kInvalidArgument, url,
+      fmt::format(
+          "it is a symbolic link to {}, which is not in the imported source; import a directory that contains both",
+          link_target));
+}
+
+// A link that leaves `directory` would import the worker's own files. A link to a file becomes its copy again, which is
+// empty.
+absl::Status check_imported_links(std::string_view url, std::span<const ObjectInfo> links, const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor root, open_file(directory, O_PATH | O_DIRECTORY));
+  for (const ObjectInfo& link : links) {
+    const FileDescriptor target = open_restricted(root.get(), link.name, O_PATH, RESOLVE_BENEATH);
+    struct stat status;
+    if (!target.is_open() && (errno == ENOENT || errno == ENOTDIR || errno == EXDEV || errno == ELOOP))
+      return describe_missing_target(join_url(url, link.name), link.link_target);
+    const fs::path path = directory / link.name;
+    if (!target.is_open() || ::fstat(target.get(), &status) != 0) return make_errno_status(errno, path.native());
+    if (S_ISDIR(status.st_mode) || status.st_size > 0) continue;
+    ::unlink(path.c_str());
+    HANDOFF_RETURN_IF_ERROR(write_file(path, "", kUserFileMode));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view location,
-                                              const ProgressCallback& on_progress) {
+                                              const ProgressCallback& on_progress, SourceUse use) {
   const std::string url = convert_to_url(location);
   HANDOFF_ASSIGN_OR_RETURN(const Url parsed, parse_url(url));
   ObjectInfo info{.is_directory = true};
   if (parsed.scheme != UrlScheme::kS3 || !url.ends_with('/')) {
     HANDOFF_ASSIGN_OR_RETURN(info, storage.stat_object(url));
   }
+  const bool is_import = use == SourceUse::kImport;
+  if (is_import && parsed.scheme == UrlScheme::kFile && !info.is_directory)
+    HANDOFF_RETURN_IF_ERROR(check_readable_file(parsed.path));
   SourceState state{.changed_at_ns = info.changed_at_ns};
   state.source.set_version(info.version);
   state.source.set_size_bytes(info.size_bytes);
@@ -116,8 +154,9 @@ absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view
       state.changed_at_ns = std::max(state.changed_at_ns, entry.changed_at_ns);
       if (on_progress) on_progress();
     };
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries,
-                             list_source_tree(storage, url, {.on_stat = add_entry}));
+    HANDOFF_ASSIGN_OR_RETURN(
+        const std::vector<ObjectInfo> entries,
+        list_source_tree(storage, url, {.requires_readable_files = is_import, .on_stat = add_entry}));
     if (parsed.scheme == UrlScheme::kS3) std::ranges::for_each(entries, add_entry);
     state.source = describe_directory(entries);
   }
@@ -168,15 +207,26 @@ absl::Status check_source_version(Storage& storage, const pb::VersionedSource& s
 
 absl::Status download_source(Storage& storage, const pb::VersionedSource& source, const fs::path& target_path) {
   const std::string url = convert_to_url(source.location());
-  if (!source.is_directory()) return download_to_path(storage, url, source.version(), target_path).status();
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_source_tree(storage, url));
+  if (!source.is_directory()) {
+    HANDOFF_ASSIGN_OR_RETURN(const std::string link_target,
+                             download_to_path(storage, url, {source.version(), source.size_bytes()}, target_path));
+    return link_target.empty() || source.size_bytes() > 0 ? absl::OkStatus()
+                                                          : describe_missing_target(url, link_target);
+  }
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries,
+                           list_source_tree(storage, url, {.requires_readable_files = true}));
   if (describe_directory(entries).version() != source.version()) return describe_changed_version(url, source.version());
-  return download_entries(storage, url, entries, false, target_path);
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<ObjectInfo> links, download_entries(storage, url, entries, target_path));
+  // The other objects are copies of their targets.
+  std::erase_if(links, [](const ObjectInfo& link) { return link.size_bytes > 0; });
+  HANDOFF_RETURN_IF_ERROR(create_links(links, target_path));
+  return check_imported_links(url, links, target_path);
 }
 
 absl::Status download_result_directory(Storage& storage, std::string_view url, const fs::path& target_path) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, list_tree(storage, url, {.follows_links = false}));
-  return download_entries(storage, url, entries, true, target_path);
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> links, download_entries(storage, url, entries, target_path));
+  return create_links(links, target_path);
 }
 
 }  // namespace handoff

@@ -20,6 +20,10 @@ inline constexpr size_t kMaxSourceEntryCount = 1'000'000;
 absl::StatusOr<pb::VersionedSource> read_source_version(Storage& storage, std::string_view location,
                                                         TimeUs mount_timeout_us = kMountTimeoutUs);
 
+// A task reads an external input in place, and may need only a part of it. An import copies all of its source, so every
+// file:// entry must be a readable file or directory, or a link to one.
+enum class SourceUse { kExternal, kImport };
+
 struct SourceState {
   pb::VersionedSource source;
   int64_t changed_at_ns = 0;  // The latest ObjectInfo::changed_at_ns of the source and of everything below it.
@@ -28,7 +32,8 @@ struct SourceState {
 // Like read_source_version, but without a timeout. For a path it uses only the calling thread, and calls `on_progress`
 // after each stat in a directory.
 absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view location,
-                                              const ProgressCallback& on_progress = {});
+                                              const ProgressCallback& on_progress = {},
+                                              SourceUse use = SourceUse::kExternal);
 
 // Calls read_source_version for many locations concurrently. After the first kUnavailable, the locations that are left
 // get that error.
@@ -42,7 +47,8 @@ absl::Status check_source_version(Storage& storage, const pb::VersionedSource& s
 
 // Copies a file or a directory to `target_path`, which must not exist, without a sync. Returns kFailedPrecondition
 // unless the bytes are those of the recorded version. An error of the local disk has an error number (get_errno), and
-// one of the source has none. After an error, the caller removes `target_path`.
+// one of the source has none. A link becomes a copy of its target, except one to a directory in an S3 result. After an
+// error, the caller removes `target_path`.
 absl::Status download_source(Storage& storage, const pb::VersionedSource& source,
                              const std::filesystem::path& target_path);
 

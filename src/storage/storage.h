@@ -50,7 +50,9 @@ struct ObjectInfo {
 struct ListOptions {
   // If set, the result has the objects at any depth, and of the directories only the empty ones.
   bool is_recursive = true;
-  bool follows_links = true;                       // A dangling link is left out, and a cycle is kInvalidArgument.
+  bool follows_links = true;  // A dangling link is left out, and a cycle is kInvalidArgument.
+  // A file:// listing fails for a dangling link, a special file such as a FIFO, and a file that cannot be read.
+  bool requires_readable_files = false;
   size_t max_count = SIZE_MAX;                     // More entries are kOutOfRange.
   std::string_view skipped_name;                   // A file:// listing leaves out what has this name, at any depth.
   std::function<void(const ObjectInfo&)> on_stat;  // Gets each file and directory that a file:// listing examines.
@@ -58,6 +60,8 @@ struct ListOptions {
 
 struct DownloadOptions {
   std::string expected_version;  // Empty: any version, but all bytes are from the same one.
+  // An ETag identifies a version only within one resource, and a redirect may lead to another.
+  std::optional<uint64_t> expected_size_bytes;
 };
 
 // Gets the bytes of an object in order, on the calling thread. Its error ends the download and is returned unchanged.

@@ -24,15 +24,33 @@ std::string get_scheme_name(std::string_view url) {
   return absl::AsciiStrToLower(std::string(url.substr(0, url.find(kSeparator))));
 }
 
-bool is_http_url(std::string_view url) {
-  return is_url(url) && (get_scheme_name(url) == "http" || get_scheme_name(url) == "https");
-}
-
 }  // namespace
 
 bool is_url(std::string_view text) {
   const size_t length = text.find(kSeparator);
   return length != text.npos && absl::ascii_isalpha(text[0]) && has_only(text.substr(0, length), "+-.");
+}
+
+bool has_scheme(std::string_view text, UrlScheme scheme) {
+  constexpr std::string_view kNames[] = {"file", "s3", "http", "https"};  // In the order of UrlScheme.
+  return is_url(text) && get_scheme_name(text) == kNames[static_cast<size_t>(scheme)];
+}
+
+bool is_http_url(std::string_view text) {
+  return has_scheme(text, UrlScheme::kHttp) || has_scheme(text, UrlScheme::kHttps);
+}
+
+std::string normalize_url(std::string_view text) {
+  const std::string scheme = get_scheme_name(text);
+  return scheme + std::string(text.substr(0, text.find_last_not_of('/') + 1).substr(scheme.size()));
+}
+
+std::string fold_s3_url(std::string_view text) {
+  std::string url = normalize_url(text);
+  const auto is_repeated_slash = [](char left, char right) { return left == '/' && right == '/'; };
+  const size_t bucket_index = std::min(url.size(), url.find(':') + kSeparator.size());
+  url.erase(std::unique(url.begin() + bucket_index, url.end(), is_repeated_slash), url.end());
+  return url;
 }
 
 absl::StatusOr<Url> parse_url(std::string_view text) {

@@ -21,6 +21,7 @@ struct Url {
   // query, in which every byte that HTTP forbids is escaped.
   std::string path;
 
+  bool operator==(const Url&) const = default;
   bool is_http() const { return scheme == UrlScheme::kHttp || scheme == UrlScheme::kHttps; }
 };
 
@@ -30,6 +31,17 @@ bool is_url(std::string_view text);
 // Returns kInvalidArgument for an unknown scheme, a malformed authority, a password in the URL, and a key that S3
 // cannot hold.
 absl::StatusOr<Url> parse_url(std::string_view text);
+
+// Whether `text` is a URL with `scheme`, in any letter case.
+bool has_scheme(std::string_view text, UrlScheme scheme);
+bool is_http_url(std::string_view text);
+
+// Returns the URL `text` with its scheme in lowercase and without trailing slashes. It names the same location.
+std::string normalize_url(std::string_view text);
+
+// Returns a form of the s3:// URL `text` that is equal for all spellings which some server stores as one key: MinIO and
+// SeaweedFS ignore repeated slashes. Only for comparisons.
+std::string fold_s3_url(std::string_view text);
 
 // Returns `directory_url` and the literal `relative_path` with exactly one slash between them.
 std::string join_url(std::string_view directory_url, std::string_view relative_path);
