@@ -286,14 +286,22 @@ def test_reference_is_read_a_few_times_for_many_tasks(start_worker, run_tasks, r
     assert read_count < 5.5
 
 
-@pytest.mark.parametrize("mode", ["default", "user_without_namespaces"])
-def test_gather_beyond_descriptor_limit_copies_nothing(start_worker, run_tasks, mode):
+@pytest.mark.parametrize(("mode", "link_count"), [("default", 500), ("user_without_namespaces", 0)])
+def test_gather_beyond_descriptor_limit_links_replicas_only_behind_overlay(start_worker, run_tasks, mode, link_count):
     cluster = start_worker(mode, "--disk-limit", "500MB", prefix=["prlimit", "--nofile=400"])
     names = [str(index) for index in range(500)]
     producer = {"name": "p", "command": "for name in $(seq 0 499); do echo $name > out/$name; done", "outputs": names}
     count_linked = f"find {cluster.workers['worker'].directory}/jobs/1 -maxdepth 1 -type f -links 2 | wc -l"
     outputs = run_tasks(cluster, [producer, make_task("c", f"(cat in/p/* | sort -n; {count_linked}) > out/x", ["p/*"])])
-    assert outputs["c"].split() == [*names, "500"]
+    assert outputs["c"].split() == [*names, str(link_count)]
+
+
+def test_gather_beyond_descriptor_limit_needs_no_space_for_copies(start_worker, run_tasks):
+    cluster = start_worker("user_without_namespaces", "--disk-limit", "40MB", prefix=["prlimit", "--nofile=400"])
+    names = [f"{index:03}" for index in range(500)]
+    producer = {"name": "p", "command": "head -c 35MB /dev/zero | split -b 70000 -d -a 3 - out/", "outputs": names}
+    consumer = make_task("c", "cat in/p/* | wc -c > out/x", ["p/*"], disk="100KB")
+    assert run_tasks(cluster, [producer | {"disk": "36MB"}, consumer]) == {"c": f"{35 * MEGABYTE}\n"}
 
 
 @pytest.mark.parametrize("mode", ["default", "user_without_namespaces"])

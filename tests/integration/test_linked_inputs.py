@@ -30,11 +30,13 @@ def test_refusal_of_a_hard_link_uses_no_retry(start_cluster, results):
         "false-match": "echo 'has 1 other link' >&2; exit 1",
         "failed": "exit 1",
     }
-    tasks = [make_task(name, command, ["p/x.gz"], wrapper=WITHOUT_OVERLAY) for name, command in commands.items()]
+    # The first reader gets a private copy.
+    tasks = [make_task("first", "touch out/x", ["p/x.gz"], wrapper=WITHOUT_OVERLAY, results=[])]
+    tasks += [make_task(name, text, ["p/x.gz", "first/x"], wrapper=WITHOUT_OVERLAY) for name, text in commands.items()]
     cluster.run("run", cluster.write_job([producer, *tasks]), "--results", results, exit_code=1)
     assert read_tree(results) == {"unpack/x": f"{2 * MEGABYTE}\n"}
     attempt_counts = {name: task["attempt_count"] for name, task in cluster.get_tasks(1).items()}
-    assert attempt_counts == {"p": 1, "unpack": 2, "false-match": 2, "failed": 1}
+    assert attempt_counts == {"p": 1, "first": 1, "unpack": 2, "false-match": 2, "failed": 1}
 
 
 def test_growth_of_a_linked_input_counts_towards_the_disk_limit(start_cluster, results):
