@@ -287,13 +287,13 @@ def test_zeros_after_a_failed_writeback_are_not_read_as_input(cluster, mounts, t
     [('find in -type f -exec truncate --size 1000 {} ";"', 1000), ("echo >> in/large/x", 4_000_001)],
     ids=["non-blocking", "blocking"],
 )
-def test_file_lease_does_not_change_the_result(cluster, command, expected_size):
+def test_write_to_an_input_without_overlay_needs_no_second_attempt(cluster, command, expected_size):
     cluster.start_worker("--disk-limit", "4G")
     producer = {"name": "large", "command": "head -c 4000000 /dev/urandom > out/x", "outputs": ["x"]}
     task = make_task(f"{command}; sleep 1; wc -c < in/large/x > out/x", inputs=["large/x"], wrapper=["env"])
     job_id = cluster.submit([producer, task])
     assert collect_results(cluster, job_id) == {"t/x": f"{expected_size}\n"}
-    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == (2 if "truncate" in command else 1)
+    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 1
 
 
 def test_failure_on_a_file_system_that_has_shut_down_uses_no_retry(cluster, mounts, tmp_path):
