@@ -67,8 +67,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
                .max_lease_count = get_descriptor_limit() / 2,
                .unreserved_bytes = allows_unreserved_copies_ ? kUnreservedBytes : 0},
               {.on_invalidated = [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
-               .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); },
-               .claim_unreserved = std::bind_front(&AttemptHost::claim_unreserved_disk, this)}),
+               .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); }}),
       constant_paths_(worker_directory / "jobs" / "probe"),
       pool_(store, kIdleSandboxesPerCpu * config.cpus, allows_unreserved_copies_),
       undeletable_directories_(worker_directory),
@@ -89,6 +88,7 @@ void AttemptHost::run_periodic_work() {
   runner_.age_oom_kills();
   asio::post(loop_.cleanup_pool, [this] { write_watcher_.remove_unused_watches(); });
   asio::post(loop_.cleanup_pool, [this] { store_.get_verifier().expire_verifications(get_time_us()); });
+  asio::post(loop_.cleanup_pool, [this] { stager_.get_linker().check_next_files(); });
   asio::post(loop_.cleanup_pool, [this] { undeletable_directories_.retry_removal(); });
   asio::post(loop_.io_context, [this] { images_.remove_surplus_images(unreserved_disk_bytes_); });
   uint64_t free_bytes = std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2);
@@ -123,21 +123,10 @@ void AttemptHost::trim_input_cache(uint64_t free_bytes, uint64_t reserved_bytes)
   asio::post(loop_.file_pool, [this] { stager_.get_cache().remove_surplus_copies(); });
 }
 
-absl::Status AttemptHost::claim_unreserved_disk(uint64_t size_bytes) const {
-  if (allows_unreserved_copies_ && size_bytes <= monitor_.get_free_disk_bytes()) return absl::OkStatus();
-  return make_errno_status(ENOSPC, fmt::format("{} bytes are not reserved within the disk limit", size_bytes));
-}
-
 void AttemptHost::apply_effect(PrepareAttempt effect) {
   const auto sandbox = std::make_shared<Sandbox>(
-      effect.assign->reserved_disk_bytes() + (allows_unreserved_copies_ ? kUnreservedBytes : 0),
-      [this, id = effect.sandbox](uint64_t total_bytes, bool is_optional) {
-        loop_.post_event(DiskRequested{id, total_bytes, is_optional});
-      });
-  sandbox->id = sandbox->links.sandbox = effect.sandbox;
-  sandbox->links.owns_process = [this, &handle = sandbox->process](pid_t process) {
-    return launcher_.list_processes(handle).contains(process);
-  };
+      effect.sandbox, effect.assign->reserved_disk_bytes() + (allows_unreserved_copies_ ? kUnreservedBytes : 0),
+      [this](Event request) { loop_.post_event(std::move(request)); });
   sandbox->assign = std::move(effect.assign);
   sandbox->has_constant_path = sandbox->get_spec().constant_directory() && constant_paths_.is_available();
   sandbox->inputs = std::move(effect.inputs);
@@ -212,9 +201,11 @@ std::optional<pb::AttemptExit> AttemptHost::check_external_versions(const Sandbo
 }
 
 AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables) {
-  if (const absl::Status status = run_until_killed(sandbox, [&] { return stager_.renew_verification(sandbox.staged); });
-      !status.ok()) {
-    AttemptExited event{.sandbox = sandbox.id, .exit = make_error_exit(status)};
+  absl::Status input_status = run_until_killed(sandbox, [&] { return stager_.renew_verification(sandbox.staged); });
+  stager_.get_linker().start_attempt(sandbox.links);
+  if (sandbox.links.is_invalidated) input_status = absl::DataLossError(kInvalidationMessage);
+  if (!input_status.ok()) {
+    AttemptExited event{.sandbox = sandbox.id, .exit = make_error_exit(input_status)};
     event.exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     return event;
   }
@@ -234,15 +225,12 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
     if (status.ok()) status = disturbance_check_.check_writeback(sandbox);
     if (!status.ok()) exit.MergeFrom(make_error_exit(status));
   }
-  // The query also precedes a success, which must not overtake a pending invalidation.
-  stager_.get_linker().check_links(sandbox.links);
+  // The links of a success are checked after its outputs have been read.
+  if (exit.outcome() == pb::OUTCOME_SUCCEEDED) return event;
+  stager_.get_linker().finish_attempt(sandbox.links);
   if (sandbox.links.is_invalidated) {
     exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     exit.set_message(kInvalidationMessage);
-  } else if (sandbox.links.was_input_opened_for_writing && exit.outcome() == pb::OUTCOME_FAILED) {
-    // The InputLinker overlooks an open that the lease has made fail if another open was blocked at the same time.
-    exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
-    exit.set_message("the command failed after a linked input was opened for writing");
   } else if (exit.outcome() == pb::OUTCOME_FAILED && may_have_refused_link(sandbox, exit)) {
     exit.set_outcome(pb::OUTCOME_LINK_REFUSED);
     exit.set_message("the command failed with a message about a hard link, as which the worker had given it an input");
@@ -265,7 +253,6 @@ void AttemptHost::start_import(const std::shared_ptr<Sandbox>& sandbox) {
 void AttemptHost::apply_effect(const StartAttempt& effect) {
   const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
   if (sandbox->get_spec().has_import_source()) return start_import(sandbox);
-  sandbox->links.phase = Phase::kRunning;
   last_started_sandbox_ = sandbox;
   asio::post(loop_.task_pool,
              [this, sandbox, variables = resource_units_.acquire_units(sandbox->id, sandbox->get_spec())] {
@@ -273,7 +260,7 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
                replicas_.get_data_port().add_logs(id, sandbox->get_stdout_path(), sandbox->get_stderr_path());
                monitor_.add_sandbox(sandbox);
                AttemptExited event = run_attempt(*sandbox, variables);
-               sandbox->links.phase = Phase::kCollecting;
+               if (sandbox->links.phase == Phase::kRunning) sandbox->links.phase = Phase::kCollecting;
                monitor_.remove_sandbox(sandbox->id);
                replicas_.get_data_port().remove_logs(id);
                asio::post(loop_.io_context, [this, event = std::move(event)]() mutable {
@@ -300,7 +287,7 @@ void AttemptHost::apply_effect(const KillAttempt& effect) {
 }
 
 void AttemptHost::apply_effect(const GrantDisk& effect) {
-  attempts_.at(effect.sandbox).sandbox->reservation.set_size(effect.reserved_bytes);
+  attempts_.at(effect.sandbox).sandbox->reservation.apply_grant(effect);
 }
 
 void AttemptHost::kill_all_tasks() {
@@ -338,6 +325,9 @@ void AttemptHost::handle_put(const pb::PutRequest& request, pid_t sender, PutSer
       asio::post(loop_.io_context, [=, this] { finish_put(sandbox_id, index, content); });
     };
     const ShortageScope shortage;
+    // Consumers may start on a put at once, so it must not come from a changed input.
+    if (!sandbox->links.is_behind_overlay) stager_.get_linker().check_links(sandbox->links);
+    if (sandbox->links.is_invalidated) return finish(absl::AbortedError(kInvalidationMessage));
     const ObjectId id = sandbox->get_output_id(index);
     absl::StatusOr<ObjectContent> content =
         run_until_killed(*sandbox, [&] { return store_put(*sandbox, index, request.staged_name(), store_); });
@@ -410,16 +400,12 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
       run_until_killed(*sandbox, [&] { return store_outputs(*sandbox, store_, stored_ids); });
   if (absl::Status status = disturbance_check_.check_writeback(*sandbox); !status.ok()) contents = std::move(status);
   // An output may be a link to an input, and was then copied while another process could write to it.
-  stager_.get_linker().check_links(sandbox->links);
-  sandbox->links.phase = Phase::kFinished;
+  stager_.get_linker().finish_attempt(sandbox->links);
   const SandboxId id = sandbox->id;
-  if (!contents.ok()) {
+  if (!contents.ok() || sandbox->links.is_invalidated) {
     replicas_.discard_replicas(stored_ids);
     if (is_killed(*sandbox)) return loop_.post_event(OutputsFailed{id, pb::OUTCOME_KILLED});
-    return fail_outputs(*sandbox, contents.status());
-  }
-  if (sandbox->links.is_invalidated) {
-    replicas_.discard_replicas(stored_ids);
+    if (!sandbox->links.is_invalidated) return fail_outputs(*sandbox, contents.status());
     return loop_.post_event(OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, kInvalidationMessage});
   }
   if (std::optional<pb::AttemptExit> exit = check_external_versions(*sandbox, "after the command")) {
@@ -444,8 +430,8 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
   images_.release_image(effect.sandbox);
   replicas_.get_page_cache().record_event(PageCache::Event::kUnpinned, sandbox->inputs);
-  sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success([this, sandbox, start_us = get_time_us()] {
+    stager_.get_linker().finish_attempt(sandbox->links);
     sandbox->staged.files.clear();
     if (sandbox->staged.overlay) sandbox->task_namespace.reset();
     sandbox->staged.overlay.reset();

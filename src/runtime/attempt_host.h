@@ -73,7 +73,6 @@ class AttemptHost {
                            PutServer::Responder respond);
   void finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
   void run_periodic_work();
-  absl::Status claim_unreserved_disk(uint64_t size_bytes) const;
 
   EventLoop& loop_;
   ReplicaStore& store_;

@@ -65,7 +65,7 @@ absl::Status DisturbanceCheck::check_writeback(const Sandbox& sandbox) const {
   HANDOFF_RETURN_IF_ERROR(writeback_.find_error_since(sandbox.created_at_us));
   if (sandbox.staged.overlay) return sandbox.staged.overlay->check_writeback();
   return take_writeback_errors(sandbox.path, [&links = sandbox.links](const struct stat& status) {
-    return !links.sizes_by_inode.contains(status.st_ino) || links.was_input_opened_for_writing;
+    return !links.sizes_by_inode.contains(status.st_ino);
   });
 }
 

@@ -18,7 +18,7 @@ constexpr mode_t kDirectoryMode = S_IFDIR | 0755;
 constexpr int kMaxCopiedInputCount = 32;
 // Behind an overlay, an input up to this size is copied to its tmpfs.
 constexpr uint64_t kMaxTmpfsInputBytes = 64 << 10;
-// Where tasks see hard links, an input up to this size is copied instead.
+// Where tasks see hard links, an input up to this size is not worth sharing.
 constexpr uint64_t kMaxSmallInputBytes = 256 << 10;
 // Attempts are staged ahead of a free slot. After a longer wait, the pages of their inputs may have left memory.
 constexpr TimeUs kMaxUnverifiedWaitUs = kSecond;
@@ -37,13 +37,14 @@ bool needs_host_namespaces(const pb::TaskSpec& spec) {
 // Stages the inputs of one attempt. Paths are relative to its working directory.
 class InputStager::Run {
  public:
-  Run(InputStager& stager, const std::string& sandbox_path, int input_count, const DiskClaim& claim_disk,
-      const DiskClaim& reserve_optional_copy, StagedInputs& staged)
+  Run(InputStager& stager, const pb::Assign& assign, const std::string& sandbox_path, const DiskClaim& claim_disk,
+      DiskReservation& reservation, StagedInputs& staged)
       : stager_(stager),
-        copies_small_files_(input_count <= kMaxCopiedInputCount),
+        copies_small_files_(assign.input_contents_size() <= kMaxCopiedInputCount),
+        is_unrepeatable_(false),
         working_directory_(sandbox_path + "/work/"),
         claim_disk_(claim_disk),
-        reserve_optional_copy_(reserve_optional_copy),
+        reservation_(reservation),
         staged_(staged) {}
 
   absl::Status stage_input(const ObjectId& id, const ObjectContent& content, const std::string& path,
@@ -52,31 +53,36 @@ class InputStager::Run {
     HANDOFF_RETURN_IF_ERROR(make_parents(path));
     const std::shared_ptr<SharedFile> replica = stager_.store_.find_replica(id);
     if (!replica) return absl::NotFoundError("the replica is not complete");
-    if (staged_.overlay && copies_small_files_ && !content.is_directory &&
-        take_unreserved_bytes(content.size_bytes, kMaxTmpfsInputBytes)) {
+    if (content.is_directory) return stage_directory(*replica, content, path);
+    if (staged_.overlay) {
+      if (!copies_small_files_ || !take_unreserved_bytes(content.size_bytes, kMaxTmpfsInputBytes))
+        return add_file(replica, path);
       HANDOFF_ASSIGN_OR_RETURN(std::string bytes, read_shared_file(*replica));
       return add_entry({path, S_IFREG | replica->mode, modified_at_ns_, "", std::move(bytes)});
     }
-    bool is_private = staged_.method == StagingMethod::kCopies;
-    bool needs_staged_copy = content.is_directory;
-    if (staged_.method == StagingMethod::kLinks) {
-      // A task can truncate a link before the worker learns of it.
-      needs_staged_copy |= (is_irreplaceable || id.job == stager_.damaging_job_) &&
-                           stager_.has_ample_disk(content.size_bytes) && !content.is_directory &&
-                           reserve_optional_copy_(content.size_bytes).ok();
-      // A private copy costs no more than a staged one, unless the object has another reader.
-      is_private = (needs_staged_copy && !replica->has_been_copied.exchange(true)) ||
-                   take_unreserved_bytes(content.size_bytes, kMaxSmallInputBytes);
-    }
-    if (is_private) {
-      HANDOFF_RETURN_IF_ERROR(claim_disk_(content.size_bytes));
-      return content.is_directory ? unpack_archive(*replica, working_directory_ + path)
-                                  : copy_file(*replica, working_directory_ + path);
-    }
-    if (!needs_staged_copy) return add_file(replica, path);
+    if (staged_.method == StagingMethod::kCopies || take_unreserved_bytes(content.size_bytes, kMaxSmallInputBytes))
+      return claim_and_copy_file(*replica, working_directory_ + path);
+    return stage_writable_file(replica, content, working_directory_ + path, is_irreplaceable);
+  }
 
+  absl::Status link_external_input(const pb::TaskSpec& spec, const pb::ExternalInput& input) {
+    const std::string path = get_link_path(input);
+    HANDOFF_RETURN_IF_ERROR(make_parents(path));
+    return add_entry({path, S_IFLNK | ACCESSPERMS, 0, get_external_path(spec, input)});
+  }
+
+ private:
+  // A private copy costs no more than a staged one, unless the object has another reader.
+  bool prefers_private_copy(SharedFile& replica) const {
+    return !replica.has_been_copied.exchange(true) || replica.has_conflict || is_unrepeatable_;
+  }
+
+  absl::Status stage_directory(SharedFile& replica, const ObjectContent& content, const std::string& path) {
     HANDOFF_RETURN_IF_ERROR(claim_disk_(content.size_bytes));
-    HANDOFF_ASSIGN_OR_RETURN(StagedCopy* const copy, stager_.cache_.acquire_copy(id, content));
+    if (staged_.method == StagingMethod::kCopies || (!staged_.overlay && prefers_private_copy(replica)))
+      return unpack_archive(replica, working_directory_ + path);
+    HANDOFF_ASSIGN_OR_RETURN(StagedCopy* const copy,
+                             stager_.cache_.acquire_copy(replica.id, content, /*is_writable=*/!staged_.overlay));
     staged_.copies.push_back(copy);
     staged_.copy_bytes += content.size_bytes;
     for (const auto& [suffix, mode, link_target, file] : copy->entries) {
@@ -87,13 +93,52 @@ class InputStager::Run {
     return absl::OkStatus();
   }
 
-  absl::Status link_external_input(const pb::TaskSpec& spec, const pb::ExternalInput& input) {
-    const std::string path = get_link_path(input);
-    HANDOFF_RETURN_IF_ERROR(make_parents(path));
-    return add_entry({path, S_IFLNK | ACCESSPERMS, 0, get_external_path(spec, input)});
+  // The task can write to the inode at `path`, so that is the replica's only if the disk has no space for a copy.
+  absl::Status stage_writable_file(const std::shared_ptr<SharedFile>& replica, const ObjectContent& content,
+                                   const std::string& path, bool is_irreplaceable) {
+    const bool may_use_all_space = is_irreplaceable || is_unrepeatable_;
+    const bool is_private = prefers_private_copy(*replica) || content.size_bytes <= kMaxSmallInputBytes;
+    if (is_private && request_copy(*replica, may_use_all_space)) return copy_granted_file(*replica, path);
+    HANDOFF_ASSIGN_OR_RETURN(const bool is_linked, link_staged_copy(*replica, content, path, may_use_all_space));
+    if (is_linked) return absl::OkStatus();
+    if (!is_private && request_copy(*replica, may_use_all_space)) return copy_granted_file(*replica, path);
+    if (link_file(replica, path, InputLinker::Guard::kLease)) return absl::OkStatus();
+    if (request_copy(*replica, /*may_use_all_space=*/true)) return copy_granted_file(*replica, path);
+    // Neither space nor a lease is left. A write would cost a rerun of the producer, and a refusal the whole job.
+    if (!is_irreplaceable && link_file(replica, path, InputLinker::Guard::kWatch)) return absl::OkStatus();
+    return claim_and_copy_file(*replica, path);
   }
 
- private:
+  // Returns false if the disk has no space for the copy that attempts share, or if it cannot be linked.
+  absl::StatusOr<bool> link_staged_copy(const SharedFile& replica, const ObjectContent& content,
+                                        const std::string& path, bool may_use_all_space) {
+    bool is_refused = false;
+    const absl::StatusOr<StagedCopy*> copy =
+        stager_.cache_.acquire_copy(replica.id, content, /*is_writable=*/true, [&](uint64_t serial, bool is_new) {
+          is_refused = (is_new && !has_file_system_space(replica)) ||
+                       !reservation_.request_copy({.input = replica.id,
+                                                   .size_bytes = content.size_bytes,
+                                                   .shared_copy_id = serial,
+                                                   .may_use_all_space = may_use_all_space});
+          return is_refused ? absl::ResourceExhaustedError("no space for a copy") : absl::OkStatus();
+        });
+    if (is_refused) return false;
+    HANDOFF_RETURN_IF_ERROR(copy.status());
+    staged_.copies.push_back(*copy);
+    return link_file((*copy)->entries.front().file, path, InputLinker::Guard::kWatch);
+  }
+
+  // The file system may have less space than the disk limit, as when other programs write to it.
+  bool has_file_system_space(const SharedFile& replica) const {
+    return replica.digest.size_bytes <= stager_.store_.get_free_space().measure_bytes() / 2;
+  }
+
+  bool request_copy(const SharedFile& replica, bool may_use_all_space) {
+    return has_file_system_space(replica) &&
+           reservation_.request_copy(
+               {.input = replica.id, .size_bytes = replica.digest.size_bytes, .may_use_all_space = may_use_all_space});
+  }
+
   bool take_unreserved_bytes(uint64_t size_bytes, uint64_t max_bytes) {
     if (size_bytes > std::min(max_bytes, unreserved_bytes_)) return false;
     unreserved_bytes_ -= size_bytes;
@@ -127,12 +172,14 @@ class InputStager::Run {
     const std::string target_path = staged_.overlay
                                         ? staged_.overlay->add_file(path, file->mode, size_bytes, modified_at_ns_)
                                         : working_directory_ + path;
-    if (stager_.linker_.link_file(file, target_path, modified_at_ns_, staged_.links)) {
-      staged_.files.push_back({target_path, file->digest, file});
-      return absl::OkStatus();
-    }
-    HANDOFF_RETURN_IF_ERROR(claim_disk_(size_bytes));
-    return copy_file(*file, target_path);
+    if (link_file(file, target_path, InputLinker::Guard::kWatch)) return absl::OkStatus();
+    return claim_and_copy_file(*file, target_path);
+  }
+
+  bool link_file(const std::shared_ptr<SharedFile>& file, const std::string& path, InputLinker::Guard guard) {
+    if (!stager_.linker_.link_file(file, path, modified_at_ns_, guard, staged_.links)) return false;
+    staged_.files.push_back({path, file->digest, file});
+    return true;
   }
 
   absl::Status unpack_archive(SharedFile& file, const std::string& path) const {
@@ -148,11 +195,25 @@ class InputStager::Run {
     return copy_shared_file(file, path, modified_at_ns_);
   }
 
+  absl::Status claim_and_copy_file(SharedFile& file, const std::string& path) const {
+    HANDOFF_RETURN_IF_ERROR(claim_disk_(file.digest.size_bytes));
+    return copy_file(file, path);
+  }
+
+  absl::Status copy_granted_file(SharedFile& file, const std::string& path) {
+    HANDOFF_RETURN_IF_ERROR(copy_file(file, path));
+    struct stat status;
+    if (::stat(path.c_str(), &status) != 0) return make_errno_status(errno, path);
+    staged_.granted_sizes_by_inode[status.st_ino] = file.digest.size_bytes;
+    return absl::OkStatus();
+  }
+
   InputStager& stager_;
   const bool copies_small_files_;
+  const bool is_unrepeatable_;  // A change by another task must not make this one run again.
   const std::string working_directory_;
   const DiskClaim& claim_disk_;
-  const DiskClaim& reserve_optional_copy_;
+  DiskReservation& reservation_;
   StagedInputs& staged_;
   absl::flat_hash_set<std::string> parents_;
   uint64_t unreserved_bytes_ = stager_.options_.unreserved_bytes;
@@ -165,14 +226,8 @@ InputStager::InputStager(ReplicaStore& store, const Options& options, const Inpu
       on_replica_damaged_(callbacks.on_replica_damaged),
       overlay_kind_(find_overlay_kind(options.scratch_path)),
       cache_(store),
-      linker_(store, options.max_lease_count,
-              {callbacks.on_invalidated,
-               [this, report = callbacks.on_replica_damaged](const ObjectId& id) {
-                 damaging_job_ = id.job;
-                 report(id);
-               },
-               callbacks.claim_unreserved}) {
-  log_info("tasks get large inputs {}", overlay_kind_ != nullptr ? "through an overlay" : "as hard links");
+      linker_(store, options.max_lease_count, callbacks) {
+  log_info("tasks get large inputs {}", overlay_kind_ != nullptr ? "through an overlay" : "as copies or hard links");
 }
 
 StagingMethod InputStager::choose_method(const pb::Assign& assign, DiskReservation& reservation) const {
@@ -203,14 +258,7 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     staged.overlay = std::make_unique<Overlay>(*overlay_kind_, sandbox_path);
     HANDOFF_RETURN_IF_ERROR(staged.overlay->make_layers());
   }
-  // An optional copy must not take the space that is reserved for the outputs.
-  uint64_t reserved_bytes = assign.reserved_disk_bytes();
-  const DiskClaim reserve_optional_copy = [&](uint64_t size_bytes) {
-    HANDOFF_RETURN_IF_ERROR(reservation.ensure_bytes(reserved_bytes + size_bytes, /*is_optional=*/true));
-    reserved_bytes += size_bytes;
-    return absl::OkStatus();
-  };
-  Run run(*this, sandbox_path, assign.input_contents_size(), claim_disk, reserve_optional_copy, staged);
+  Run run(*this, assign, sandbox_path, claim_disk, reservation, staged);
   for (int index = 0; index < assign.input_contents_size(); ++index) {
     const std::string path = "in/" + assign.spec().input_paths(index);
     const bool is_irreplaceable =

@@ -17,7 +17,7 @@ namespace handoff::worker {
 enum class StagingMethod {
   kCopies,   // Private copies and unpacked directories.
   kOverlay,  // Links behind an overlay.
-  kLinks,    // Hard links that the task sees.
+  kLinks,    // Private copies, and hard links that the task sees.
 };
 
 // A regular file among the inputs of an attempt.
@@ -36,7 +36,8 @@ struct StagedInputs {
   InputLinks links;
   std::unique_ptr<Overlay> overlay;
   std::vector<StagedCopy*> copies;
-  uint64_t copy_bytes = 0;  // Of `copies`, for which the attempt is charged.
+  uint64_t copy_bytes = 0;  // Of the directories in `copies`, for which the attempt is charged.
+  absl::flat_hash_map<ino_t, uint64_t> granted_sizes_by_inode;  // The private copies of InputCopyRequested.
 };
 
 // Thread-safe.
@@ -55,8 +56,8 @@ class InputStager {
   StagingMethod choose_method(const pb::Assign& assign, DiskReservation& reservation) const;
 
   // Creates the verified inputs below SANDBOX/work/in with `staged.method`. The directories of their producers exist,
-  // unless that is kOverlay, whose overlay the caller then mounts. `claim_disk` precedes every copy. If an input is the
-  // cause of an error, `failed_input` receives its id.
+  // unless that is kOverlay, whose overlay the caller then mounts. `claim_disk` or `reservation` grants every copy. If
+  // an input is the cause of an error, `failed_input` receives its id.
   absl::Status stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids, const std::string& sandbox_path,
                             const DiskClaim& claim_disk, DiskReservation& reservation, StagedInputs& staged,
                             std::optional<ObjectId>& failed_input);
@@ -77,9 +78,6 @@ class InputStager {
 
   absl::Status verify_links(std::vector<StagedFile>& files, std::optional<ObjectId>& failed_input);
 
-  // Whether the attempts on all CPUs can each afford an unreserved copy of this size.
-  bool has_ample_disk(uint64_t size_bytes) const { return size_bytes <= free_disk_bytes_ / 2 / options_.cpus; }
-
   ReplicaStore& store_;
   const Options options_;
   const std::function<void(const ObjectId&)> on_replica_damaged_;
@@ -87,7 +85,6 @@ class InputStager {
   InputCache cache_;
   InputLinker linker_;
   std::atomic<uint64_t> free_disk_bytes_ = 0;
-  std::atomic<JobId> damaging_job_ = 0;  // The last job whose task has damaged a replica through a link.
 };
 
 }  // namespace handoff::worker

@@ -280,12 +280,11 @@ absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index,
 }
 
 DiskMeter make_disk_meter(const Sandbox& sandbox) {
-  return {sandbox.path, "layers", [&links = sandbox.links](const struct stat& status) -> std::optional<uint64_t> {
-            const auto link = links.sizes_by_inode.find(status.st_ino);
-            if (link == links.sizes_by_inode.end() || (status.st_nlink <= 1 && links.was_input_opened_for_writing)) {
-              return std::nullopt;
+  return {sandbox.path, "layers", [&staged = sandbox.staged](const struct stat& status) -> std::optional<uint64_t> {
+            for (const auto* sizes : {&staged.links.sizes_by_inode, &staged.granted_sizes_by_inode}) {
+              if (const auto entry = sizes->find(status.st_ino); entry != sizes->end()) return entry->second;
             }
-            return link->second;
+            return std::nullopt;
           }};
 }
 

@@ -23,8 +23,10 @@ namespace handoff::worker {
 // The state machine orders the operations on one sandbox, so only the atomic members, `reservation`, `process` and
 // the puts are used by two threads at once.
 struct Sandbox {
-  Sandbox(uint64_t reserved_bytes, DiskReservation::RequestPoster post_disk_request)
-      : reservation(reserved_bytes, std::move(post_disk_request)) {}
+  Sandbox(SandboxId sandbox_id, uint64_t reserved_bytes, DiskReservation::RequestPoster post_disk_request)
+      : reservation(sandbox_id, reserved_bytes, std::move(post_disk_request)), id(sandbox_id) {
+    links.sandbox = id;
+  }
 
   const pb::TaskSpec& get_spec() const { return assign->spec(); }
   ObjectId get_output_id(uint32_t index) const;
@@ -83,7 +85,7 @@ struct Sandbox {
 struct SandboxUsage {
   uint64_t get_total() const { return file_bytes + put_bytes; }
 
-  uint64_t file_bytes = 0;  // Without puts and linked inputs.
+  uint64_t file_bytes = 0;  // Without puts, linked inputs and the copies of InputCopyRequested.
   uint64_t put_bytes = 0;
 };
 
@@ -110,7 +112,7 @@ absl::Status record_put_source(Sandbox& sandbox, WriteWatcher& watcher, uint32_t
 absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
                                         ReplicaStore& store);
 
-// Returns a meter that leaves out the linked inputs, except for their growth.
+// Returns a meter that leaves out the linked inputs and their granted copies, except for their growth.
 DiskMeter make_disk_meter(const Sandbox& sandbox);
 // Returns the bytes that the attempt adds to the disk. Unless `is_complete`, takes a bounded time, and may miss what
 // meter.has_backlog() then announces.

@@ -1,9 +1,12 @@
 #include "store/change_watcher.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <optional>
+#include <algorithm>
+
+#include "base/file.h"
 
 namespace handoff::worker {
 namespace {
@@ -15,13 +18,26 @@ bool has_no_writer(const std::string& path) {
   return ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0 && ::fcntl(file.get(), F_SETLEASE, F_UNLCK) == 0;
 }
 
+// Returns the lower of the limits of the machine and of this process's user namespace.
+size_t read_watch_limit() {
+  constexpr size_t kLowestDefaultLimit = 8192;
+  size_t limit = SIZE_MAX;
+  for (const char* path : {"/proc/sys/fs/inotify/max_user_watches", "/proc/sys/user/max_inotify_watches"}) {
+    if (size_t value = 0; absl::SimpleAtoi(read_file(path).value_or(""), &value)) limit = std::min(limit, value);
+  }
+  return limit == SIZE_MAX ? kLowestDefaultLimit : limit;
+}
+
 }  // namespace
+
+ChangeWatcher::ChangeWatcher(uint32_t extra_mask)
+    : mask_(IN_MODIFY | IN_CLOSE_WRITE | IN_ONESHOT | extra_mask), max_watch_count_(read_watch_limit() / 4) {}
 
 std::unique_ptr<ChangeWatcher::Watch> ChangeWatcher::add_watch(const std::string& path) {
   // A writer that arrives after this call either ends before the watch begins, or raises an event.
   if (!has_no_writer(path)) return nullptr;
   const std::lock_guard lock(mutex_);
-  const int id = add_kernel_watch(path);
+  const int id = watch_counts_.size() < max_watch_count_ ? add_kernel_watch(path) : -1;
   if (id < 0) return nullptr;
   ++watch_counts_[id];
   return std::make_unique<Watch>(*this, id);

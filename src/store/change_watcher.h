@@ -31,9 +31,10 @@ class ChangeWatcher {
   };
 
   // The inotify events in `extra_mask` count as changes too.
-  explicit ChangeWatcher(uint32_t extra_mask = 0) : mask_(IN_MODIFY | IN_CLOSE_WRITE | IN_ONESHOT | extra_mask) {}
+  explicit ChangeWatcher(uint32_t extra_mask = 0);
 
-  // Returns null if the file is open for writing, its file system has no leases, or an inotify limit is reached.
+  // Returns null if the file is open for writing, its file system has no leases, or an inotify limit is reached. One
+  // watcher takes at most a quarter of the user's watches, because kept logs and puts cannot do without theirs.
   std::unique_ptr<Watch> add_watch(const std::string& path);
 
  private:
@@ -42,6 +43,7 @@ class ChangeWatcher {
   void remove_kernel_watch(int id);
 
   const uint32_t mask_;
+  const size_t max_watch_count_;
   std::mutex mutex_;
   FileDescriptor inotify_;                         // Opened on demand, because a user may have only 128 by default.
   absl::flat_hash_map<int, size_t> watch_counts_;  // By watch descriptor.

@@ -79,13 +79,10 @@ absl::Status sync_shared_file(SharedFile& file, int descriptor) {
 
 FileVerifier::FileVerifier() : page_map_(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)) {}
 
-void FileVerifier::record_hash(const std::shared_ptr<SharedFile>& file, HashedOn hashed_on) {
+void FileVerifier::record_hash(const std::shared_ptr<SharedFile>& file) {
   if (file->digest.size_bytes < kMinWatchedBytes) return;
   const std::lock_guard lock(file->mutex);
-  const PageCounts counts = read_page_counts(file->path).value_or(PageCounts{});
-  // A page that is still dirty cannot have come back from the disk since it was written.
-  const uint64_t hashed_page_count = hashed_on == HashedOn::kWrite ? counts.dirty : counts.cached;
-  if (file->has_reader || hashed_page_count < count_pages(file->digest.size_bytes)) return;
+  if (file->has_reader || !is_cached(file->path, file->digest.size_bytes)) return;
   keep_verification(file, begin_verification(access_watcher_, *file, file->path));
 }
 

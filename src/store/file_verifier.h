@@ -29,6 +29,7 @@ struct SharedFile {
   std::atomic<bool> is_damaged = false;  // Its bytes may have changed.
   std::atomic<bool> is_deleted = false;
   std::atomic<bool> has_been_copied = false;  // For an attempt, instead of being linked.
+  std::atomic<bool> has_conflict = false;     // A task has changed a link to its bytes while another one ran.
 
   // Linux reports a failed writeback once, so it is kept here. The cached pages may be right and the disk wrong.
   std::mutex writeback_mutex;
@@ -51,13 +52,11 @@ absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& 
 // Thread-safe. It must outlive the files and their verifications.
 class FileVerifier {
  public:
-  // Whether the bytes were hashed as they were read from the file, or as they were written to it.
-  enum class HashedOn { kRead, kWrite };
-
   FileVerifier();
 
-  // Records that the caller has just hashed a new file, so that its first reader needs no second pass.
-  void record_hash(const std::shared_ptr<SharedFile>& file, HashedOn hashed_on);
+  // Records that the caller has just read and hashed a new file, so that its first reader needs no second pass. The
+  // caller must have excluded writers since the start of the hash.
+  void record_hash(const std::shared_ptr<SharedFile>& file);
 
   // Verifies `link_path`, a hard link to the file, for a new reader. The file is hashed unless that was done within
   // kVerificationLifetimeUs, it is unchanged, and none of its pages has left memory since. The result may be null, and

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "base/file_time.h"
+#include "base/shortage.h"
 
 namespace handoff::worker {
 namespace {
@@ -21,6 +22,15 @@ std::shared_ptr<SharedFile> make_staged_file(const ObjectId& id, std::string pat
   auto file = std::make_shared<SharedFile>(id, std::move(path), digest, mode & ALLPERMS);
   file->has_reader = true;
   return file;
+}
+
+// A file of a staged copy that cannot be opened, as after a scratch cleaner has deleted it, makes that copy obsolete.
+absl::StatusOr<FileDescriptor> open_source(SharedFile& file) {
+  if (file.is_replica) return open_replica(file.path);
+  absl::StatusOr<FileDescriptor> source = open_file(file.path, O_RDONLY | O_NONBLOCK);
+  if (source.ok() || is_shortage(source.status())) return source;
+  file.is_damaged = true;
+  return absl::DataLossError(source.status().message());
 }
 
 absl::Status fill_copy(StagedCopy& copy, SharedFile& replica, const ObjectContent& content) {
@@ -51,7 +61,7 @@ absl::StatusOr<std::string> read_shared_file(SharedFile& file) {
 }
 
 absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor source, open_replica(file.path));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor source, open_source(file));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor target, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
   // `path` may be an empty file that a reused sandbox has kept.
   if (::fchmod(target.get(), file.mode) != 0) return make_errno_status(errno, "chmod " + path);
@@ -85,9 +95,10 @@ void InputCache::forget_object(const ObjectId& id) {
   remove_surplus_copies();
 }
 
-StagedCopy* InputCache::acquire_intact_copy(const ObjectId& id) {
-  const auto copy =
-      std::ranges::find_if(copies_, [&](const StagedCopy& copy) { return copy.id == id && !copy.is_obsolete; });
+StagedCopy* InputCache::acquire_intact_copy(const ObjectId& id, bool is_writable) {
+  const auto copy = std::ranges::find_if(copies_, [&](const StagedCopy& copy) {
+    return copy.id == id && copy.is_writable == is_writable && !copy.is_obsolete;
+  });
   if (copy == copies_.end()) return nullptr;
   copy->is_obsolete =
       std::ranges::any_of(copy->entries, [](const InputEntry& entry) { return entry.file && entry.file->is_damaged; });
@@ -97,7 +108,8 @@ StagedCopy* InputCache::acquire_intact_copy(const ObjectId& id) {
   return &*copy;
 }
 
-absl::StatusOr<StagedCopy*> InputCache::acquire_copy(const ObjectId& id, const ObjectContent& content) {
+absl::StatusOr<StagedCopy*> InputCache::acquire_copy(const ObjectId& id, const ObjectContent& content, bool is_writable,
+                                                     const CopyClaim& claim_copy) {
   std::unique_lock lock(mutex_);
   // The store forgets a replica before it calls forget_object, so no mutex is added after that call.
   const std::shared_ptr<SharedFile> replica = store_.find_replica(id);
@@ -107,10 +119,19 @@ absl::StatusOr<StagedCopy*> InputCache::acquire_copy(const ObjectId& id, const O
   lock.unlock();
   const std::lock_guard staging_lock(*staging_mutex);
   lock.lock();
-  if (StagedCopy* copy = acquire_intact_copy(id)) return copy;
+  StagedCopy* const intact_copy = acquire_intact_copy(id, is_writable);
+  const uint64_t serial = intact_copy != nullptr ? intact_copy->serial : ++last_serial_;
+  lock.unlock();
+  const absl::Status claim_status = claim_copy ? claim_copy(serial, intact_copy == nullptr) : absl::OkStatus();
+  if (!claim_status.ok() && intact_copy != nullptr) release_copy(*intact_copy);
+  HANDOFF_RETURN_IF_ERROR(claim_status);
+  if (intact_copy != nullptr) return intact_copy;
+  lock.lock();
   StagedCopy& copy = copies_.emplace_back();
   copy.id = id;
-  copy.path = std::filesystem::path(replica->path).replace_filename(fmt::format("staged-{}", ++last_serial_));
+  copy.serial = serial;
+  copy.is_writable = is_writable;
+  copy.path = std::filesystem::path(replica->path).replace_filename(fmt::format("staged-{}", serial));
   copy.size_bytes = content.size_bytes;
   copy.user_count = 1;
   copy.is_obsolete = !staging_mutexes_.contains(id);

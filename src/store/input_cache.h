@@ -1,6 +1,7 @@
 // The unpacked directories and the copies of replicas that the attempts on a worker share.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -21,9 +22,11 @@ struct InputEntry {
   std::shared_ptr<SharedFile> file;
 };
 
-// An unpacked directory, or a copy of a file whose replica no task may reach.
+// An unpacked directory, or a copy of a file. A task may change it, because no saved bytes depend on it.
 struct StagedCopy {
   ObjectId id;
+  uint64_t serial = 0;       // Unique and positive.
+  bool is_writable = false;  // Its users have no overlay.
   std::string path;
   uint64_t size_bytes = 0;
   std::vector<InputEntry> entries;  // A directory precedes its entries.
@@ -37,15 +40,19 @@ absl::StatusOr<std::string> read_shared_file(SharedFile& file);
 absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns);
 absl::StatusOr<UnpackedArchive> unpack_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns);
 
-// Each user of a staged copy is charged for it. An idle copy is charged to nobody, and stays only while the unused part
-// of the disk limit exceeds it. Thread-safe.
+// The users of a staged copy are charged for it. An idle copy is charged to nobody, and stays only while the unused
+// part of the disk limit exceeds it. Thread-safe.
 class InputCache {
  public:
   explicit InputCache(ReplicaStore& store);
   ~InputCache();
 
+  // Receives StagedCopy::serial before the copy is made or used, and may refuse it.
+  using CopyClaim = std::function<absl::Status(uint64_t serial, bool is_new)>;
+
   // Returns the object's staged copy, which is made if there is no intact one. Each success needs one release_copy.
-  absl::StatusOr<StagedCopy*> acquire_copy(const ObjectId& id, const ObjectContent& content);
+  absl::StatusOr<StagedCopy*> acquire_copy(const ObjectId& id, const ObjectContent& content, bool is_writable = true,
+                                           const CopyClaim& claim_copy = {});
   // No I/O.
   void release_copy(StagedCopy& copy);
 
@@ -59,7 +66,7 @@ class InputCache {
  private:
   void forget_object(const ObjectId& id);
   // These require mutex_.
-  StagedCopy* acquire_intact_copy(const ObjectId& id);
+  StagedCopy* acquire_intact_copy(const ObjectId& id, bool is_writable);
   std::list<StagedCopy>::iterator find_surplus_copy();
   uint64_t sum_idle_bytes(const std::vector<ObjectId>* ids = nullptr) const;
 

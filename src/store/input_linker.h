@@ -1,4 +1,4 @@
-// Hard links to the files that attempts share, and the detection of writes to them. See journal/task-inputs.md.
+// Hard links to the files that attempts share, and the detection of changes to them. See journal/task-inputs.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,72 +16,83 @@
 
 namespace handoff::worker {
 
-struct LeasedFile;
+struct LinkedFile;
 
 // One attempt's view of its linked inputs.
 struct InputLinks {
   enum class Phase { kNotStarted, kRunning, kCollecting, kFinished };
 
-  struct WatchedLink {
-    std::shared_ptr<SharedFile> file;
+  struct Link {
+    std::shared_ptr<LinkedFile> file;
     std::string path;
-    std::unique_ptr<ChangeWatcher::Watch> watch;
   };
 
   SandboxId sandbox = 0;
-  bool is_behind_overlay = false;                 // The attempt's processes cannot write to the links.
-  std::atomic<Phase> phase = Phase::kNotStarted;  // Set by the owner.
-  std::function<bool(pid_t)> owns_process;        // Whether a process is the attempt's. Set by the owner.
-  std::atomic<bool> was_input_opened_for_writing = false;
+  bool is_behind_overlay = false;                       // The attempt's processes cannot write to the links.
+  std::atomic<Phase> phase = Phase::kNotStarted;        // Set by the owner.
   std::atomic<bool> is_invalidated = false;             // Another process may have changed a linked input.
   absl::flat_hash_map<ino_t, uint64_t> sizes_by_inode;  // When the files were linked.
-  std::vector<std::shared_ptr<LeasedFile>> leased_files;
-  std::vector<WatchedLink> watched_links;
+  std::vector<Link> files;                              // Constant once the inputs are staged.
 };
 
-// Holds a kernel read lease on every file that is linked into a sandbox. A process that opens such a file for writing
-// blocks, even as root, and this process receives SIGIO, which it must block or handle. Two kinds of change are only
-// found afterwards: open(O_RDONLY | O_TRUNC), which breaks no lease, and writes to the files beyond `max_lease_count`,
-// which have a watch instead. Thread-safe.
+// A change of the bytes, mode, owner or modification time of a linked file invalidates the attempts that share it. An
+// attempt that alone can have made the change continues, unless it has changed the bytes of a replica. Thread-safe.
 class InputLinker {
  public:
+  // What notices a write to a linked file.
+  enum class Guard {
+    // An inotify watch, afterwards. Behind an overlay, the size and the time suffice if no watch is available.
+    kWatch,
+    // A read lease, for a replica that the disk has no space to copy. A process that opens the file for writing blocks
+    // until all users have released their links, and this process receives SIGIO, which it must block or handle.
+    kLease,
+  };
+
   struct Callbacks {
-    std::function<void(SandboxId)> on_invalidated;  // Called before a blocked writer continues.
+    std::function<void(SandboxId)> on_invalidated;
     std::function<void(const ObjectId&)> on_replica_damaged;
-    DiskClaim claim_unreserved;  // Precedes the copy of a replica that has a blocked writer.
   };
 
   InputLinker(ReplicaStore& store, size_t max_lease_count, Callbacks callbacks)
       : store_(store), max_lease_count_(max_lease_count), callbacks_(std::move(callbacks)) {}
 
   // Creates `path` as a link to the file, which the caller verifies afterwards. Returns false, and leaves `path`
-  // absent, if a change of the file could go unnoticed.
-  bool link_file(const std::shared_ptr<SharedFile>& file, const std::string& path, int64_t modified_at_ns,
+  // absent, if the file has been changed or `guard` is not available.
+  bool link_file(const std::shared_ptr<SharedFile>& file, const std::string& path, int64_t modified_at_ns, Guard guard,
                  InputLinks& links);
 
-  // Ends the leases that only `links` needs. Call it after unlinking the inputs and before destroying `links`.
+  // These bring links.is_invalidated up to date. The first also enters Phase::kRunning, and must precede the command.
+  void start_attempt(InputLinks& links);
+  void check_links(InputLinks& links);
+  // Enters Phase::kFinished, and restores the attributes that the attempt has changed.
+  void finish_attempt(InputLinks& links);
+  // Call it after unlinking the inputs and before destroying `links`.
   void release_links(InputLinks& links);
 
-  // To be called after SIGIO. Moves each replica that has a blocked writer to a new inode, invalidates the attempts
-  // that share the old inode with the writer, and lets the writer continue.
+  // To be called after SIGIO. Invalidates the users of each replica that has a blocked writer.
   void handle_lease_breaks();
-
-  // Brings the flags of `links` up to date, even if a SIGIO is still pending, and restores its files' attributes.
-  void check_links(InputLinks& links);
+  // Checks the attributes of a bounded number of files, so that an invalidated attempt ends early. To be called
+  // periodically.
+  void check_next_files();
 
  private:
-  std::shared_ptr<LeasedFile> find_or_add_lease(const std::shared_ptr<SharedFile>& file);
-  void break_lease_if_pending(LeasedFile& lease);
-  // Looks for the changes that break no lease. Requires the lease's mutex.
-  void check_attributes(LeasedFile& lease, const InputLinks* caller);
-  void mark_damaged(SharedFile& file) const;
+  // These require the mutex of `linked`.
+  bool acquire_guard(LinkedFile& linked, Guard guard, const std::string& path);
+  // Acts on the changes so far, and returns whether there are none. `path` is a link that the caller owns, or empty.
+  bool check_file(LinkedFile& linked, const std::string& path, bool queries_watch);
+  void handle_byte_change(LinkedFile& linked);
+
+  void release_file(const std::shared_ptr<LinkedFile>& linked);
+  void record_conflict(const SharedFile& file) const;
   void invalidate_user(InputLinks& user) const;
 
   ReplicaStore& store_;
   const size_t max_lease_count_;
   const Callbacks callbacks_;
-  std::mutex mutex_;
-  absl::flat_hash_map<const SharedFile*, std::shared_ptr<LeasedFile>> leases_;
+  std::atomic<size_t> lease_count_ = 0;
+  std::mutex mutex_;  // Guards the rest.
+  absl::flat_hash_map<const SharedFile*, std::shared_ptr<LinkedFile>> files_;
+  std::vector<std::weak_ptr<LinkedFile>> unchecked_files_;  // What remains of the present round of check_next_files.
 };
 
 }  // namespace handoff::worker

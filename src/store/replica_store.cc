@@ -23,7 +23,6 @@ namespace {
 constexpr size_t kMaxOpenFilesPerSync = 128;
 // Concurrent syncs share the flushes of the disk's cache.
 constexpr size_t kFilesPerSyncThread = 8;
-constexpr std::string_view kCopySuffix = ".copy";
 // An empty file with a cache copy's name and this suffix shows that the copy is durable.
 constexpr std::string_view kMarkerSuffix = ".synced";
 
@@ -285,7 +284,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
         const bool is_exclusive =
             ::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0;
         const std::shared_ptr<SharedFile> replica = register_replica({id, digest});
-        if (is_exclusive) verifier_.record_hash(replica, FileVerifier::HashedOn::kRead);
+        if (is_exclusive) verifier_.record_hash(replica);
         return digest;
       }
       // A writer arrived during the hashing, and gets this inode as soon as the lease ends.
@@ -299,7 +298,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
     return source_status;
   }
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
-  verifier_.record_hash(register_replica({id, digest}), FileVerifier::HashedOn::kWrite);
+  register_replica({id, digest});
   return digest;
 }
 
@@ -317,7 +316,7 @@ absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   const ReplicaName name = entries_.at(id).name;
   lock.unlock();
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path(name)));
-  verifier_.record_hash(register_replica(name), FileVerifier::HashedOn::kWrite);
+  register_replica(name);
   return absl::OkStatus();
 }
 
@@ -395,14 +394,10 @@ absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
   HANDOFF_RETURN_IF_ERROR(sync_shared_file(*replica, file->get()));
   const absl::StatusOr<FileDigest> digest = hash_from_disk(file->get());
   HANDOFF_RETURN_IF_ERROR(allow_retry(digest.status()));
+  if (*digest != replica->digest) return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
   {
     const std::lock_guard lock(mutex_);
-    Entry& entry = entries_.at(id);
-    // A task may have written to the old inode after replace_file, which verifies and syncs the new one.
-    if (*digest != replica->digest && entry.file == replica) {
-      return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
-    }
-    entry.may_have_marker = true;
+    entries_.at(id).may_have_marker = true;
   }
   HANDOFF_RETURN_IF_ERROR(
       allow_retry(open_file(replica->path + std::string(kMarkerSuffix), O_WRONLY | O_CREAT).status()));
@@ -419,36 +414,8 @@ bool ReplicaStore::is_corrupt(const ObjectId& id) const {
   const absl::StatusOr<FileDigest> digest = file.ok() ? hash_file(file->get()) : file.status();
   if (digest.ok() && *digest == replica->digest) return false;
   if (is_shortage(digest.status())) return false;
-  // A task may have written to the inode after the replica had left it.
+  // The replica may have been deleted and downloaded again meanwhile.
   return find_replica(id) == replica;
-}
-
-absl::Status ReplicaStore::replace_file(const std::shared_ptr<SharedFile>& file, int descriptor) {
-  const ObjectId& id = file->id;
-  if (find_replica(id) != file) return absl::OkStatus();
-  // The copy has a name of its own, because the replica may be deleted and downloaded again meanwhile.
-  const std::string copy_path = fmt::format("{}.{}{}", file->path, generate_random_hex(4), kCopySuffix);
-  const absl::Cleanup remove_copy = [&] { ::unlink(copy_path.c_str()); };
-  HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, copy_to_file(descriptor, copy_path));
-  if (digest != file->digest) return absl::DataLossError(fmt::format("{} fails its checksum", file->path));
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor copy, open_file(copy_path, O_RDONLY));
-  HANDOFF_RETURN_IF_ERROR(sync_file(copy.get()));
-  {
-    std::unique_lock lock(mutex_);
-    rename_ended_.wait(lock, [&] { return !replacing_ids_.contains(id); });
-    if (!entries_.contains(id) || entries_.at(id).file != file) return absl::OkStatus();
-    replacing_ids_.insert(id);
-    lock.unlock();
-    const absl::Status status = rename_file(copy_path, file->path);
-    lock.lock();
-    replacing_ids_.erase(id);
-    rename_ended_.notify_all();
-    HANDOFF_RETURN_IF_ERROR(status);
-    Entry& entry = entries_.at(id);
-    entry.file = make_file(entry.name);
-  }
-  verifier_.forget_deleted_file(file);
-  return sync_directory(get_job_path(id.job));
 }
 
 void ReplicaStore::set_deletion_handler(std::function<void(const ObjectId&)> handler) {
@@ -466,8 +433,7 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   std::shared_ptr<SharedFile> file;
   std::function<void(const ObjectId&)> handler;
   {
-    std::unique_lock lock(mutex_);
-    rename_ended_.wait(lock, [&] { return !replacing_ids_.contains(id); });
+    const std::lock_guard lock(mutex_);
     handler = deletion_handler_;
     if (const auto entry = entries_.extract(id)) {
       file = entry.mapped().file;
@@ -533,8 +499,7 @@ DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::string&)
       const std::optional<ReplicaName> name = parse_replica_name(*job, file_name);
       if (name && note_scanned_file(*name)) {
         scan.replicas.push_back(name->id);
-      } else if (!file_name.ends_with(kCopySuffix) && !file_name.ends_with(kLogSuffix) &&
-                 !file_name.ends_with(kMarkerSuffix) && !is_in_use(path)) {
+      } else if (!file_name.ends_with(kLogSuffix) && !file_name.ends_with(kMarkerSuffix) && !is_in_use(path)) {
         scan.stray_file_count += remove_stray_entry(path);
       }
     }

@@ -73,7 +73,7 @@ class ReplicaStore {
   // Moves a complete replica to `id`, which may be of another job.
   absl::Status rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache);
 
-  // Returns a complete replica, or null. The result identifies the inode: replace_file changes it. No I/O.
+  // Returns a complete replica, or null. No I/O.
   std::shared_ptr<SharedFile> find_replica(const ObjectId& id) const;
   // Drops a replica's clean pages from the page cache.
   void drop_cached_pages(const ObjectId& id);
@@ -88,9 +88,6 @@ class ReplicaStore {
 
   // Rehashes a replica. False if it is intact, unknown, or cannot be checked for lack of memory or descriptors.
   bool is_corrupt(const ObjectId& id) const;
-
-  // Moves the replica to a new inode with the bytes of `descriptor`. No effect unless `file` is its present one.
-  absl::Status replace_file(const std::shared_ptr<SharedFile>& file, int descriptor);
 
   // Deletes a replica that is complete, partial, or an orphan of the last scan. An absent one is not an error.
   absl::Status delete_replica(const ObjectId& id);
@@ -121,8 +118,7 @@ class ReplicaStore {
   FileVerifier verifier_;
   uint64_t disk_limit_bytes_ = UINT64_MAX;
   mutable std::mutex mutex_;  // The event loop takes it, so no disk call happens under it.
-  // A rename of these paths is in progress, whose precondition must hold until it returns.
-  absl::flat_hash_set<ObjectId> replacing_ids_;
+  // A rename of these jobs' directories is in progress, whose precondition must hold until it returns.
   absl::flat_hash_set<JobId> removing_jobs_;
   std::condition_variable rename_ended_;
   absl::flat_hash_map<ObjectId, Entry> entries_;

@@ -138,7 +138,7 @@ void AttemptTable::update_disk_usage(Attempt& attempt) {
     attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), written_bytes));
   }
   const bool is_ending = attempt.phase == Phase::kFinished || attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED;
-  const uint64_t stored_bytes = attempt.sandbox_bytes + attempt.deleted_input_bytes;
+  const uint64_t stored_bytes = attempt.sandbox_bytes + attempt.deleted_input_bytes + attempt.private_copy_bytes;
   // Until the sandbox is gone, it may hold bytes that were never measured.
   const uint64_t reserved_bytes = attempt.has_sandbox ? subtract_saturating(attempt.reserved_bytes, written_bytes) : 0;
   const DiskUsage usage{.stored_bytes = stored_bytes,
@@ -184,7 +184,8 @@ void AttemptTable::handle_event(const ReplicasDeleted& event) {
   for (auto& [sandbox, attempt] : attempts_) {
     if (!attempt.has_sandbox || attempt.assign->copy_inputs()) continue;
     for (size_t index = 0; index < attempt.inputs.size(); ++index) {
-      if (!deleted_ids.contains(attempt.inputs[index])) continue;
+      if (!deleted_ids.contains(attempt.inputs[index]) || attempt.copied_inputs.contains(attempt.inputs[index]))
+        continue;
       attempt.deleted_input_bytes += attempt.assign->input_contents(index).size_bytes();
       update_disk_usage(attempt);
     }
@@ -237,6 +238,49 @@ void AttemptTable::handle_event(const DiskRequested& event) {
   extend_reservation(attempt, event.total_bytes);
 }
 
+bool AttemptTable::has_space_for_copy(const InputCopyRequested& request) const {
+  if (request.may_use_all_space) return context_.has_disk_space(request.size_bytes);
+  uint64_t queued_bytes = 0;
+  for (const auto& [key, attempt] : queue_) queued_bytes += attempt->has_sandbox ? 0 : attempt->reserved_bytes;
+  return context_.has_disk_space(queued_bytes + input_copy_bytes_ + 2 * request.size_bytes);
+}
+
+void AttemptTable::handle_event(const InputCopyRequested& event) {
+  Attempt& attempt = attempts_.at(event.sandbox);
+  const bool is_granted = shared_copies_.contains(event.shared_copy_id) || has_space_for_copy(event);
+  context_.effects.emplace_back(GrantDisk{attempt.sandbox, attempt.reserved_bytes, is_granted});
+  if (!is_granted) return;
+  attempt.copied_inputs.insert(event.input);
+  if (event.shared_copy_id == 0) {
+    attempt.private_copy_bytes += event.size_bytes;
+    input_copy_bytes_ += event.size_bytes;
+    return update_disk_usage(attempt);
+  }
+  attempt.shared_copy_ids.push_back(event.shared_copy_id);
+  if (shared_copies_.try_emplace(event.shared_copy_id, SharedCopy{event.size_bytes}).first->second.user_count++ > 0)
+    return;
+  input_copy_bytes_ += event.size_bytes;
+  context_.disk.stored_bytes += event.size_bytes;
+}
+
+void AttemptTable::release_input_copies(Attempt& attempt) {
+  input_copy_bytes_ -= std::exchange(attempt.private_copy_bytes, 0);
+  for (const uint64_t id : std::exchange(attempt.shared_copy_ids, {})) {
+    if (--shared_copies_.at(id).user_count > 0) continue;
+    const uint64_t size_bytes = shared_copies_.extract(id).mapped().size_bytes;
+    input_copy_bytes_ -= size_bytes;
+    context_.disk.stored_bytes -= size_bytes;
+  }
+}
+
+uint64_t AttemptTable::get_own_copy_bytes(const Attempt& attempt) const {
+  uint64_t size_bytes = attempt.private_copy_bytes;
+  for (const uint64_t id : attempt.shared_copy_ids) {
+    if (const SharedCopy& copy = shared_copies_.at(id); copy.user_count == 1) size_bytes += copy.size_bytes;
+  }
+  return size_bytes;
+}
+
 uint64_t AttemptTable::get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const {
   const uint64_t limit_bytes = context_.config.disk_limit_bytes;
   const uint64_t margin_bytes = compute_growth_margin(growth_bytes, limit_bytes);
@@ -283,7 +327,8 @@ void AttemptTable::stop_larger_overruns(uint64_t overrun_bytes, const std::funct
 }
 
 bool AttemptTable::can_keep_outputs(const Attempt& attempt) const {
-  const uint64_t retained_bytes = subtract_saturating(context_.disk.get_retained_bytes(), attempt.sandbox_bytes);
+  const uint64_t retained_bytes =
+      subtract_saturating(context_.disk.get_retained_bytes(), attempt.sandbox_bytes + get_own_copy_bytes(attempt));
   if (attempt.output_bytes > attempt.reserved_bytes) return retained_bytes <= get_disk_threshold(false, 0);
   const uint64_t limit_bytes = context_.config.disk_limit_bytes;
   if (attempt.output_bytes == 0 || retained_bytes <= limit_bytes) return true;

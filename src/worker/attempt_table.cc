@@ -308,7 +308,7 @@ void AttemptTable::handle_event(const OutputsFailed& event) {
 
 void AttemptTable::handle_event(const SharedInputWritten& event) {
   if (Attempt* attempt = find_attempt(event.sandbox)) {
-    kill_attempt(*attempt, pb::OUTCOME_INPUT_WRITTEN, "a shared input was opened for writing or made unreadable");
+    kill_attempt(*attempt, pb::OUTCOME_INPUT_WRITTEN, "a shared input was changed or opened for writing");
   }
 }
 
@@ -316,6 +316,7 @@ void AttemptTable::handle_event(const SandboxRemoved& event) {
   Attempt& attempt = attempts_.at(event.sandbox);
   attempt.has_sandbox = false;
   attempt.sandbox_bytes = attempt.deleted_input_bytes = 0;
+  release_input_copies(attempt);
   update_disk_usage(attempt);
   erase_if_complete(attempt);
 }

@@ -44,6 +44,7 @@ class AttemptTable {
   void handle_event(const MemoryMeasured& event);
   void handle_event(const BackgroundProcessesChanged& event);
   void handle_event(const DiskRequested& event);
+  void handle_event(const InputCopyRequested& event);
   void handle_event(const ReplicasDeleted& event);
   void handle_event(const SharedInputWritten& event);
   void handle_event(const SandboxRemoved& event);
@@ -107,9 +108,17 @@ class AttemptTable {
     uint64_t sandbox_bytes = 0;
     TimeUs grown_at_us = 0;            // When sandbox_bytes last grew.
     uint64_t deleted_input_bytes = 0;  // Of inputs whose last link is in the sandbox.
-    uint64_t output_bytes = 0;         // In stored_outputs.
-    DiskUsage charged_usage;           // This attempt's part of Context::disk.
+    std::set<ObjectId> copied_inputs;  // Those with a granted InputCopyRequested.
+    uint64_t private_copy_bytes = 0;
+    std::vector<uint64_t> shared_copy_ids;
+    uint64_t output_bytes = 0;  // In stored_outputs.
+    DiskUsage charged_usage;    // This attempt's part of Context::disk.
     pb::AttemptFinished report;
+  };
+
+  struct SharedCopy {
+    uint64_t size_bytes = 0;
+    uint32_t user_count = 0;
   };
 
   Attempt* find_attempt(SandboxId sandbox);
@@ -138,6 +147,10 @@ class AttemptTable {
   void update_disk_usage(Attempt& attempt);
   // Leaves the reservation unchanged if the disk has no space for `total_bytes`. Emits GrantDisk in either case.
   void extend_reservation(Attempt& attempt, uint64_t total_bytes);
+  bool has_space_for_copy(const InputCopyRequested& request) const;
+  void release_input_copies(Attempt& attempt);
+  // Returns the bytes of the granted copies that no other attempt uses.
+  uint64_t get_own_copy_bytes(const Attempt& attempt) const;
   // Adds the copies that the scheduler did not plan to the reservation, so that they take no space from the outputs.
   void reserve_staged_bytes(Attempt& attempt, uint64_t staged_bytes);
   // Returns whether a prepared attempt may start. While copies take the space of its hint, it waits for the running
@@ -163,6 +176,8 @@ class AttemptTable {
   std::map<JobId, uint32_t> job_attempt_counts_;
   std::map<QueueKey, Attempt*> queue_;     // Not started.
   std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
+  std::map<uint64_t, SharedCopy> shared_copies_;
+  uint64_t input_copy_bytes_ = 0;  // Of the granted copies, private and shared.
   uint32_t used_cpus_ = 0;
   uint64_t used_memory_bytes_ = 0;
   ResourceCounts used_resource_counts_;

@@ -73,6 +73,7 @@ struct KillAttempt {
 struct GrantDisk {
   SandboxId sandbox = 0;
   uint64_t reserved_bytes = 0;
+  bool is_copy_granted = false;  // The answer to an InputCopyRequested.
 };
 
 // Lets the `handoff put` return.

@@ -94,7 +94,17 @@ struct DiskRequested {
   bool is_optional = false;  // The attempt can do without, so the request does not count towards its peak.
 };
 
-// Optional. A process opened an input for writing that this attempt shares with another one.
+// Optional, like DiskRequested. The host would rather copy an input than link its replica. The scheduler has reserved
+// no space for that, and the copy does not count towards the attempt's peak. It is charged until SandboxRemoved.
+struct InputCopyRequested {
+  SandboxId sandbox = 0;
+  ObjectId input;
+  uint64_t size_bytes = 0;
+  uint64_t shared_copy_id = 0;     // Identifies a copy that is charged once for all its attempts. 0: a private copy.
+  bool may_use_all_space = false;  // Otherwise the copies leave half of the unreserved space to attempts that grow.
+};
+
+// Optional. Another process has changed a linked input of this attempt, or has opened a replica for writing.
 struct SharedInputWritten {
   SandboxId sandbox = 0;
 };
@@ -211,10 +221,10 @@ struct ProcessResumed {
 
 using Event =
     std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
-                 OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested, SharedInputWritten,
-                 SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaRenamed,
-                 ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved, DiskScanned,
-                 StatisticsUpdated, EnvironmentChanged, DiskProbed, DrainRequested, TimeLimitChanged, ProcessResumed,
-                 BackgroundProcessesChanged, ProbeFinished, OrderFinished>;
+                 OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested, InputCopyRequested,
+                 SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
+                 ReplicaSynced, ReplicaRenamed, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved,
+                 DiskScanned, StatisticsUpdated, EnvironmentChanged, DiskProbed, DrainRequested, TimeLimitChanged,
+                 ProcessResumed, BackgroundProcessesChanged, ProbeFinished, OrderFinished>;
 
 }  // namespace handoff::worker

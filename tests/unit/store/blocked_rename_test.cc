@@ -38,21 +38,6 @@ class BlockedRenameTest : public StoreTest {
   std::jthread thread_;
 };
 
-TEST_F(BlockedRenameTest, ReplacementDelaysOnlyDeletionOfItsReplica) {
-  const ObjectId id = add_replica(1, "bytes"), other_id = add_replica(2, "other");
-  const std::shared_ptr<SharedFile> file = store_.find_replica(id);
-  const FileDescriptor source = get_value(open_replica(file->path));
-  block_rename_in([&] { EXPECT_OK(store_.replace_file(file, source.get())); });
-  EXPECT_EQ(store_.find_replica(id), file);
-  store_.begin_download({1, 3, 1}, {});
-  EXPECT_OK(store_.delete_replica(other_id));
-  auto deletion = std::async(std::launch::async, [&] { return store_.delete_replica(id).ok(); });
-  expect_pending(deletion);
-  release_rename();
-  EXPECT_TRUE(deletion.get());
-  EXPECT_EQ(list_job_files(), std::vector<std::string>());
-}
-
 TEST_F(BlockedRenameTest, RemovalOfUnknownJobTakesNoCompleteReplicaWithIt) {
   ASSERT_OK(make_directories(directory_ / "jobs/1"));
   block_rename_in([&] { store_.scan_disk([](const std::string&) { return false; }); });

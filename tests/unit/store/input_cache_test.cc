@@ -72,10 +72,13 @@ TEST_F(FirstReaderTest, OutputIsNotHashedAgain) {
   EXPECT_EQ(count_passes(1), 1);
 }
 
-TEST_F(FirstReaderTest, DownloadIsNotHashedAgain) {
-  id_ = add_cache_copy(2, generate_bytes(kFileBytes, 2));
+TEST_F(FirstReaderTest, DownloadThatWasChangedBeforeItsEndIsRejected) {
+  id_ = {1, 2, 1};
+  const std::string partial_path = store_.begin_download(id_, {kFileBytes, hash_bytes(generate_bytes(kFileBytes, 2))});
+  ASSERT_OK(write_file(partial_path, generate_bytes(kFileBytes, 3)));
+  ASSERT_OK(store_.finish_download(id_));
   path_ = get_replica_path(id_);
-  EXPECT_EQ(count_passes(1), 0);
+  EXPECT_TRUE(absl::IsDataLoss(verify_replica()));
 }
 
 TEST_F(FirstReaderTest, DownloadThatMayHaveComeFromTheDiskIsHashed) {
@@ -208,6 +211,17 @@ TEST_F(InputCacheTest, IdleCopyStaysOnlyWhileDiskHasRoom) {
   EXPECT_TRUE(cache_.set_free_disk_bytes(kFileBytes));
   cache_.remove_surplus_copies();
   EXPECT_EQ(list_job_files().size(), 1);
+}
+
+TEST_F(InputCacheTest, CopyWithDeletedFileIsReplaced) {
+  StagedCopy* const copy = acquire_copy();
+  fs::remove(copy->path);
+  EXPECT_TRUE(absl::IsDataLoss(copy_shared_file(*copy->entries[0].file, directory_ / "copy", 0)));
+  EXPECT_TRUE(get_value(read_file(acquire_copy()->path)) == read_replica(id_));
+}
+
+TEST_F(InputCacheTest, CopyBehindOverlaysIsNotSharedWithWriters) {
+  EXPECT_NE(get_value(cache_.acquire_copy(id_, {kFileBytes}, /*is_writable=*/false)), acquire_copy());
 }
 
 TEST_F(InputCacheTest, DamagedCopyIsReplaced) {

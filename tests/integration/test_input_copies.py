@@ -1,0 +1,103 @@
+"""Without an overlay, tasks write to copies of their inputs, and the copies cost no job its disk space."""
+
+# ruff: noqa: F811
+import pytest
+from harness import make_wait_command, read_tree, wait_until
+from test_inputs import MEGABYTE, WITHOUT_OVERLAY, make_task, run_tasks, start_worker  # noqa: F401
+
+# The privileges of the worker, and the keys of the tasks.
+SETUPS = [*((mode, {}) for mode in WITHOUT_OVERLAY), ("default", {"wrapper": ["env"]})]
+
+
+def make_producer(size_bytes):
+    command = f"head -c {size_bytes} /dev/urandom > out/x"
+    return {"name": "p", "command": command, "outputs": ["x"], "disk": f"{size_bytes // 1000 + 100}KB"}
+
+
+@pytest.mark.parametrize(("mode", "keys"), SETUPS)
+def test_no_reader_has_the_inode_of_the_replica(start_worker, results, tmp_path, mode, keys):
+    """So neither a slow disk, a crash of the worker, nor a limit of descriptors lets a write reach the saved bytes."""
+    cluster = start_worker(mode, "--disk-limit", 40 * MEGABYTE, cpus=8)
+    gate, names = tmp_path / "gate", [f"reader{index}" for index in range(8)]
+    command = f"stat -c %i in/p/x > out/x; touch {tmp_path}/NAME; {make_wait_command(gate)}"
+    readers = [make_task(name, command.replace("NAME", name), ["p/x"], disk="10KB", **keys) for name in names]
+    job_id = cluster.submit([make_producer(6 * MEGABYTE), *readers])
+    wait_until(lambda: all((tmp_path / name).exists() for name in names))
+    [replica] = cluster.workers["worker"].directory.glob(f"jobs/1/*.{6 * MEGABYTE}.*")
+    assert replica.stat().st_nlink == 1
+    gate.touch()
+    cluster.run("collect", job_id, "--results", results)
+    # One private copy for the first reader, and one that the others share, which counts once towards the limit.
+    assert len(set(read_tree(results).values())) == 2
+
+
+def test_write_beyond_descriptor_limit_keeps_the_replica(start_worker, run_tasks, tmp_path):
+    cluster = start_worker("user_without_namespaces", "--disk-limit", "500MB", prefix=["prlimit", "--nofile=400"])
+    names = [str(index) for index in range(300)]
+    command = "for name in $(seq 0 299); do echo $name > out/$name; done"
+    tasks = [
+        {"name": "p", "command": command, "outputs": names},
+        make_task("append", 'for path in in/p/*; do echo more >> "$path"; done; touch out/x', ["p/*"]),
+        make_task("read", "cat in/p/* | sort -n > out/x", ["p/*", "append/x"]),
+    ]
+    assert run_tasks(cluster, tasks)["read"].split() == names
+    assert cluster.get_status(1)["attempt_count"] == 3
+
+
+@pytest.mark.parametrize(
+    ("change", "show", "expected"),
+    [
+        ("chmod 755", "%a", {"changer": "755\n", "reader": "644\n"}),
+        ("touch -c -d @2000", "%Y", {"changer": "2000\n", "reader": "1000\n"}),
+    ],
+    ids=["mode", "time"],
+)
+@pytest.mark.parametrize(("mode", "keys"), SETUPS)
+def test_attributes_of_a_shared_file_are_private(start_worker, run_tasks, tmp_path, mode, keys, change, show, expected):
+    cluster = start_worker(mode, cpus=3, prefix=["prlimit", "--nofile=400"])
+    started, changed = tmp_path / "started", tmp_path / "changed"
+    create = "mkdir out/d; cd out/d; seq 300 | xargs touch; head -c 2MB /dev/zero > z; chmod 644 z; touch -d @1000 . *"
+    inputs, show = ["p/d", "first/x"], f"stat -c {show} in/p/d/z > out/x"
+    tasks = [
+        {"name": "p", "command": create, "outputs": ["d"]},
+        make_task("first", "touch out/x", ["p/d"], results=[], **keys),  # It gets a private copy.
+        make_task("reader", f"touch {started}; {make_wait_command(changed)}; {show}", inputs, **keys),
+        make_task(
+            "changer", f"{make_wait_command(started)}; {change} in/p/d/z; touch {changed}; {show}", inputs, **keys
+        ),
+    ]
+    assert run_tasks(cluster, tasks) == expected
+
+
+def test_task_that_needs_the_space_of_its_copy_finishes(start_worker, run_tasks):
+    cluster = start_worker("root_without_mounts", "--disk-limit", 60 * MEGABYTE)
+    consumer = make_task("c", "head -c 30MB /dev/zero > scratch; wc -c < in/p/x > out/x", ["p/x"])
+    assert run_tasks(cluster, [make_producer(18 * MEGABYTE), consumer]) == {"c": f"{18 * MEGABYTE}\n"}
+
+
+def test_write_without_space_for_a_copy_keeps_the_replica(start_worker, results):
+    cluster = start_worker("root_without_mounts", "--disk-limit", 40 * MEGABYTE)
+    tasks = [
+        make_producer(24 * MEGABYTE),
+        make_task("writer", "echo more >> in/p/x; touch out/x", ["p/x"], disk="10KB"),
+    ]
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert cluster.get_tasks(1)["p"]["attempt_count"] == 1
+    assert "corrupt" not in cluster.read_log("worker")
+
+
+def test_large_directory_leaves_watches_for_kept_logs(start_worker, run_tasks, tmp_path):
+    set_limit = 'echo 200 > /proc/sys/user/max_inotify_watches && exec prlimit --nofile=400 "$@"'
+    cluster = start_worker("default", prefix=["unshare", "--map-root-user", "sh", "-c", set_limit, "sh"])
+    started, finished = tmp_path / "started", tmp_path / "finished"
+    tasks = [
+        {"name": "p", "command": "mkdir out/d; head -c 3MB /dev/zero | split -b 5000 - out/d/", "outputs": ["d"]},
+        make_task("first", "touch out/x", ["p/d"], wrapper=["env"]),
+        make_task(
+            "reader", f"touch {started} out/x; {make_wait_command(finished)}", ["p/d", "first/x"], wrapper=["env"]
+        ),
+        make_task("gate", f"{make_wait_command(started)}; touch out/x", []),
+        make_task("logger", f"touch {finished} out/x", ["gate/x"], keep_logs=True),
+    ]
+    run_tasks(cluster, tasks)
+    assert cluster.get_status(1)["attempt_count"] == 5
