@@ -259,7 +259,7 @@ def test_inputs_are_ordinary_files(tmp_path):
 )
 def test_string_that_names_no_available_file_fails(tmp_path, use):
     error = run_workflow(tmp_path, f"version 1.1 {ECHO_TASK} workflow main {{ call echo {use} }}", exit_code=1)
-    assert "the workflow has built the String /handoff-call/main.echo/out." in error
+    assert "the workflow has built the String /handoff-call/main-echo/out." in error
 
 
 @pytest.mark.parametrize(
@@ -279,7 +279,7 @@ def test_path_of_another_calls_input_fails(tmp_path, use):
           output {{ String path = text  Pair[Int, String] pair = (1, text) }}
         }}
         workflow main {{ call echo  call echo as other  call name as first {{ input: text = echo.out }}  {use} }}"""
-    assert "the workflow has built the String /handoff-call/main.first/" in run_workflow(tmp_path, text, exit_code=1)
+    assert "the workflow has built the String /handoff-call/main-first/" in run_workflow(tmp_path, text, exit_code=1)
 
 
 def test_path_within_a_string_names_no_input_of_another_call(tmp_path):
