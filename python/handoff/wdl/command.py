@@ -17,7 +17,7 @@ _BACKGROUND_TIMEOUT_SECONDS = 600
 _POLL_INTERVAL_MS = 100
 _BUFFER_BYTES = 1 << 20
 # The end of the script ends the container, so it waits until the streams are complete.
-_LAUNCH_TEXT = """cd work || exit
+_LAUNCH_TEXT = """cd {0} || exit
 bash ../command > ../stdout.fifo 2> ../stderr.fifo
 echo $? > ../status.fifo
 read -r < ../release.fifo
@@ -54,13 +54,14 @@ def _make_launch_error(wait_status: int) -> WorkflowError:
     return WorkflowError(f"its launch script has ended with exit_code={os.waitstatus_to_exitcode(wait_status)}")
 
 
-def run_command(text: str, launch_arguments: list[str], memory_bytes: int | None) -> int:
+def run_command(text: str, work_directory: str, launch_arguments: list[str], memory_bytes: int | None) -> int:
     """Writes the files stdout and stderr, and returns the exit code. `launch_arguments` start the launch script.
 
     It returns once every process has closed both streams, so that the file of a `>(...)` is complete.
     """
     _write_file("command", text)
-    _write_file(LAUNCH_SCRIPT, (_MEMORY_CHECK_TEXT.format(memory_bytes) if memory_bytes else "") + _LAUNCH_TEXT)
+    memory_check = _MEMORY_CHECK_TEXT.format(memory_bytes) if memory_bytes else ""
+    _write_file(LAUNCH_SCRIPT, memory_check + _LAUNCH_TEXT.format(work_directory))
     with open("stdout", "wb") as stdout_file, open("stderr", "wb") as stderr_file, open(2, "wb", closefd=False) as log:
         sinks = {
             _open_fifo("stdout", os.O_RDONLY): [stdout_file],

@@ -24,9 +24,10 @@ from handoff.wdl.documents import list_calls, load_inputs, load_target
 from handoff.wdl.job_builder import build_job, find_output_dependencies
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE
 from handoff.wdl.outputs import ReplacedFile, format_directory_outputs, lock_directory_outputs
+from handoff.wdl.paths import is_url
 from handoff.wdl.plan import Plan
 from handoff.wdl.runtime import IMAGE_ATTRIBUTES
-from handoff.wdl.storage import SourceFiles, is_url
+from handoff.wdl.storage import SourceFiles
 from handoff.wdl.terms import WorkflowError
 
 _DEFAULT_MAX_SCATTER = 100
@@ -166,7 +167,7 @@ def _run_command(arguments: argparse.Namespace, directory: Path) -> int:
     plan = compile_target(
         target,
         load_inputs(arguments.inputs, target),
-        SourceFiles(str(directory / "written"), str(directory)),
+        SourceFiles(str(directory), {}),
         max_scatter=arguments.max_scatter,
         uses_containers=not arguments.no_containers,
     )

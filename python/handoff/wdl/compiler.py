@@ -5,6 +5,7 @@ A section whose expression depends on a call gets a split task, whose gates skip
 
 from __future__ import annotations
 
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,13 +16,16 @@ from handoff.wdl.folding import (
     ExpressionFolder,
     gather_items,
     get_possible_items,
+    is_defined,
     is_function_call,
     strip_coercions,
 )
-from handoff.wdl.library import FileAccess, Library
+from handoff.wdl.library import Library
 from handoff.wdl.messages import COMPLETION_OUTPUT
-from handoff.wdl.plan import Call, Context, Plan, Split
+from handoff.wdl.plan import Call, Context, DeclaredFiles, Plan, Split
 from handoff.wdl.runtime import Requirements, compute_requirements
+from handoff.wdl.sources import list_term_sources
+from handoff.wdl.storage import SourceFiles
 from handoff.wdl.terms import (
     ArrayTerm,
     CallOutput,
@@ -31,8 +35,10 @@ from handoff.wdl.terms import (
     Gathered,
     Guarded,
     Term,
+    WorkflowError,
     contains_files,
     list_identifiers,
+    list_paths,
 )
 from handoff.wdl.values import select_float_format
 
@@ -44,7 +50,6 @@ class _Compilation:
     """What all scopes share. The keys of the caches are the ids of nodes of the syntax tree."""
 
     plan: Plan
-    library: Library
     max_scatter: int
     uses_containers: bool
     owners_by_body: dict[int, dict[str, Any]] = field(default_factory=dict)
@@ -79,7 +84,7 @@ class _Scope:
         self._output_terms: dict[str, Term] = {}
         self._item_splits: dict[str, Split] = {}
         self._is_prefix = True  # For a shard: whether it keeps its index if others of its scatter are skipped.
-        self._folder = ExpressionFolder(compilation.library, self, context.gates)
+        self._folder = ExpressionFolder(compilation.plan.library, self, context.gates)
 
     def compile_body(self) -> None:
         for node in list_members(self._node):
@@ -88,6 +93,9 @@ class _Scope:
             elif any(list_named_nodes(node)):
                 for child in self._expand_node(node):
                     child.compile_body()
+
+    def get_name(self) -> str:
+        return self._context.task_name
 
     def resolve_name(self, name: str) -> Term:
         scope = self._find_owner(name)
@@ -240,21 +248,20 @@ class _Scope:
         return Gathered(items, is_prefix=True)
 
     def add_call(self, node: Tree.Call | Tree.Task) -> None:
-        """For the scope of a task. The runner evaluates its declarations, so only `runtime` folds them here."""
+        """For the scope of a task. Its declarations are folded only for `runtime` and to find files."""
         task: Tree.Task = self._node
         arguments = {}
         for declaration in list_members(task):
-            if (argument := self._inputs.get(declaration.name)) is None:
+            argument = self._inputs.get(declaration.name)
+            if argument is None or (_is_none(argument) and declaration.expr and not declaration.type.optional):
                 if _is_literal_input_file(declaration, task):
                     arguments[declaration.name] = self.resolve_name(declaration.name)
             elif isinstance(argument, CallOutput):
                 arguments[declaration.name] = argument  # The runner coerces it, and it names no source file.
             else:
                 # The runner replaces None with the default.
-                is_defined = isinstance(argument, Constant) and argument.value.value is not None
-                wdl_type = (
-                    declaration.type.copy(optional=True) if declaration.expr and not is_defined else declaration.type
-                )
+                may_take_default = declaration.expr and not isinstance(argument, Constant)
+                wdl_type = declaration.type.copy(optional=True) if may_take_default else declaration.type
                 arguments[declaration.name] = self._folder.coerce_term(argument, wdl_type, node)
         overrides = {
             name.removeprefix(RUNTIME_PREFIX): term
@@ -262,7 +269,37 @@ class _Scope:
             if name.startswith(RUNTIME_PREFIX)
         }
         requirements = self._compute_requirements(overrides)
-        self._compilation.plan.calls.append(Call(self._context, node, task, arguments, overrides, requirements))
+        declared_files = self._find_declared_files(arguments, has_image=requirements.image is not None)
+        call = Call(self._context, node, task, arguments, overrides, requirements, declared_files)
+        self._compilation.plan.calls.append(call)
+
+    def _find_declared_files(self, arguments: dict[str, Term], has_image: bool) -> DeclaredFiles:
+        """Finds the existing files that the defaults and the private declarations of the task name."""
+        plan, task = self._compilation.plan, self._node
+        paths: dict[str, None] = {}
+        terms = []
+        for declaration in list_members(task):
+            expression, argument = declaration.expr, arguments.get(declaration.name)
+            if expression is None or not contains_files(declaration.type):
+                continue
+            if argument is not None and (declaration.type.optional or is_defined(argument)):
+                continue
+            is_private = any(declaration is other for other in task.postinputs)
+            is_in_image = has_image and is_private and not list_identifiers(expression)
+            # The runner reports an error, if it evaluates the declaration.
+            with suppress(WorkflowError):
+                term = self._folder.fold_expression(expression)
+                terms += [] if isinstance(term, Constant) else [term]
+                for path in list_term_sources(term, declaration.type, plan.library):
+                    is_in_work_directory = is_private and "/" not in path
+                    if not is_in_work_directory and not (is_in_image and path.startswith("/")):
+                        paths[path] = None
+        if paths:
+            # The arguments need no look-up, which takes a request for a URL.
+            values = [term.value for term in arguments.values() if isinstance(term, Constant)]
+            known_paths = {path for value in values for path in list_paths(value)}
+            paths = {path: None for path in paths if path in known_paths or plan.files.has_file(path)}
+        return DeclaredFiles(tuple(paths), tuple(terms))
 
     def _compute_requirements(self, overrides: dict[str, Term]) -> Requirements:
         """Those that have needed no declaration are the same for all calls of the task."""
@@ -273,6 +310,10 @@ class _Scope:
         if not overrides and not self._terms and not requirements.failures:
             compilation.fixed_requirements[id(task)] = requirements
         return requirements
+
+
+def _is_none(term: Term) -> bool:
+    return isinstance(term, Constant) and term.value.value is None
 
 
 def _is_literal_input_file(declaration: Tree.Decl, task: Tree.Task) -> bool:
@@ -299,15 +340,15 @@ def _make_call_output(task_name: str, task: Tree.Task, output_name: str) -> Call
 def compile_target(
     target: Tree.Workflow | Tree.Task,
     input_values: dict[str, Value.Base],
-    files: FileAccess,
+    files: SourceFiles,
     *,
     max_scatter: int,
     uses_containers: bool,
 ) -> Plan:
-    """Raises WorkflowError for whatever cannot run. The plan refers to no file that is written to `files`."""
-    plan = Plan(target.name, target.effective_wdl_version)
+    """Raises WorkflowError for whatever cannot run."""
+    plan = Plan(target.name, target.effective_wdl_version, files, Library(files))
     select_float_format(plan.wdl_version)
-    compilation = _Compilation(plan, Library(files), max_scatter, uses_containers)
+    compilation = _Compilation(plan, max_scatter, uses_containers)
     inputs: dict[str, Term] = {name: Constant(value) for name, value in input_values.items()}
     scope = _Scope(compilation, Context(target.name), target, inputs, None)
     outputs: dict[str, Term] = {}

@@ -5,9 +5,11 @@ from __future__ import annotations
 from enum import IntEnum
 from typing import Any
 
-from WDL import Expr
+from WDL import Expr, Type
 
+from handoff.wdl.library import Library
 from handoff.wdl.messages import RECORD_OUTPUT, get_record_name
+from handoff.wdl.sources import list_expression_sources, list_term_sources
 from handoff.wdl.terms import (
     ArrayTerm,
     CallOutput,
@@ -40,6 +42,10 @@ class Access(IntEnum):
     SIBLINGS = 4
 
 
+def _reads_sources(access: Access) -> bool:
+    return access not in (Access.NAME, Access.PATH)
+
+
 def _drops_paths(expression: Expr.Base) -> bool:
     """A sample's name must not fetch the other members of its struct, and most uses of sub() only build a name."""
     if isinstance(expression, Expr.Get):
@@ -56,19 +62,21 @@ class Dependencies:
     """The reads of a task that runs only if all `open_gates` are open.
 
     `inputs` tells for each output whether it is required. An output behind another gate is not, as it may be absent.
+    `possible_sources` has Strings that may become Files. Such a file need not exist unless the task reads it.
     """
 
-    def __init__(self, open_gates: tuple[Gate, ...] = ()) -> None:
-        self._open_gates = open_gates
+    def __init__(self, library: Library, open_gates: tuple[Gate, ...] = ()) -> None:
+        self._library, self._open_gates = library, open_gates
         self.inputs = {f"{gate.task_name}/{get_record_name(str(gate.item_index))}": True for gate in open_gates}
         self.file_outputs: set[str] = set()
         self.sized_outputs: set[str] = set()
         self.source_paths: set[str] = set()
+        self.possible_sources: set[str] = set()
         self.sibling_reads: dict[tuple[str, bool], None] = {}  # Each key is a task and whether it is required.
 
     def add_term(self, term: Term, access: Access, is_required: bool = True) -> None:
         if isinstance(term, Constant):
-            if access not in (Access.NAME, Access.PATH):
+            if _reads_sources(access):
                 self.source_paths.update(list_paths(term.value))
         elif isinstance(term, CallOutput):
             self._add_input(f"{term.task_name}/{get_record_name(term.output_name)}", is_required)
@@ -80,6 +88,8 @@ class Dependencies:
             elif term.file_output and access == Access.SIZE:
                 self.sized_outputs.add(term.file_output)
         elif isinstance(term, Coercion):
+            if _reads_sources(access) and not isinstance(term.term, CallOutput) and contains_files(term.wdl_type):
+                self.possible_sources.update(list_term_sources(term.term, term.wdl_type, self._library))
             self.add_term(term.term, access, is_required)
         elif isinstance(term, Guarded | Indexed):
             for gate in term.gates:
@@ -112,5 +122,11 @@ class Dependencies:
                 access = Access.SIZE
             elif expression.function_name in ("basename", "defined", "length"):
                 access = Access.NAME
+            if expression.function_name.startswith("read_") or expression.function_name == "size":
+                argument, file_type = expression.arguments[0], Type.File(optional=True)
+                wdl_type = Type.Array(file_type) if isinstance(argument.type, Type.Array) else file_type
+                self.possible_sources.update(list_expression_sources(argument, bindings, wdl_type, self._library))
+        elif isinstance(expression, Expr.Struct) and _reads_sources(access):
+            self.possible_sources.update(list_expression_sources(expression, bindings, expression.type, self._library))
         for child in expression.children:
             self._add_expression(child, bindings, access, is_required)

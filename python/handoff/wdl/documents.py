@@ -15,7 +15,8 @@ from typing import Any
 import WDL
 from WDL import Error, Expr, Tree, Type, Value
 
-from handoff.wdl.storage import check_source, is_url, make_absolute, read_url
+from handoff.wdl.paths import is_url, make_absolute
+from handoff.wdl.storage import check_source, read_url
 from handoff.wdl.terms import WorkflowError, list_paths
 
 # What follows the name of a call in a key of the inputs file that overrides an attribute.
@@ -94,10 +95,23 @@ def _check_expressions(node: Any, source_lines: list[str]) -> None:
             _check_expressions(child, source_lines)
 
 
+def _name_write_calls(node: Any, owner_name: str, counts: Counter[str]) -> None:
+    """Gives each call of a write_* function a `site_name` that is unique in its task or workflow."""
+    if isinstance(node, Tree.Decl | Tree.Call):
+        owner_name = node.name
+    elif isinstance(node, Expr.Apply) and node.function_name.startswith("write_"):
+        counts[owner_name] += 1
+        vars(node)["site_name"] = f"{owner_name}/{counts[owner_name]}"
+    for child in node.children:
+        _name_write_calls(child, owner_name, counts)
+
+
 def _check_document(document: Tree.Document) -> None:
     if document.effective_wdl_version not in ("1.0", "1.1"):
         raise make_error(document, f"version={document.effective_wdl_version} is not supported; use 1.0 or 1.1")
     _check_expressions(document, document.source_lines)
+    for callee in (*document.tasks, *filter(None, [document.workflow])):
+        _name_write_calls(callee, "", Counter())
     for imported in document.imports:
         assert imported.doc
         _check_document(imported.doc)

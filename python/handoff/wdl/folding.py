@@ -22,36 +22,30 @@ from handoff.wdl.terms import (
     Gathered,
     Guarded,
     Indexed,
+    NoOutputs,
     PairTerm,
     Term,
     describe_error,
     evaluate_term,
     list_identifiers,
-    walk_expression,
+    writes_file,
 )
 
 _STRUCTURAL_FUNCTIONS = ("range", "length", "flatten", "transpose", "zip", "cross", "select_all", "select_first")
 _SCALAR_CLASSES: dict[type, type] = {
     getattr(Type, name): getattr(Value, name) for name in ("Boolean", "Int", "Float", "String", "File")
 }
-# These are by the id of an expression, which its document keeps alive.
+# By the id of an expression, which its document keeps alive.
 _LAST_EVALUATIONS: dict[int, tuple[tuple[Term, ...], Term]] = {}
-_WRITES_FILE: dict[int, bool] = {}
 
 
 class Namespace(Protocol):
+    def get_name(self) -> str: ...
+
     def resolve_identifier(self, identifier: Expr.Ident) -> Term: ...
 
     def split_item(self, identifier: Expr.Ident, index: int) -> Guarded | None:
         """Returns the item as the output of a split task, unless the array belongs to the current shard alone."""
-
-
-class _NoOutputs:
-    def get_output(self, output: CallOutput) -> Value.Base:
-        raise AssertionError(f"a constant expression refers to {output}")
-
-    def is_open(self, gate: Gate) -> bool:
-        raise AssertionError(f"a constant expression refers to {gate}")
 
 
 def make_array(items: list[Term]) -> Term:
@@ -88,13 +82,6 @@ def is_function_call(expression: Expr.Base, name: str) -> bool:
     return isinstance(expression, Expr.Apply) and expression.function_name == name
 
 
-def _writes_file(expression: Expr.Base) -> bool:
-    if id(expression) not in _WRITES_FILE:
-        names = (node.function_name for node in walk_expression(expression) if isinstance(node, Expr.Apply))
-        _WRITES_FILE[id(expression)] = any(name.startswith("write_") for name in names)
-    return _WRITES_FILE[id(expression)]
-
-
 class ExpressionFolder:
     """Folds the expressions of a scope that is reached only if `gates` are open. An error is then deferred."""
 
@@ -113,7 +100,9 @@ class ExpressionFolder:
             if isinstance(binding, Failure):
                 return binding
         # A written file may contain paths, which are known only in the sandbox of its consumer.
-        if not _writes_file(expression) and all(isinstance(binding, Constant) for binding in bindings.values()):
+        if writes_file(expression):
+            return self._fold_structure(expression) or Deferred(expression, bindings, self._namespace.get_name())
+        if all(isinstance(binding, Constant) for binding in bindings.values()):
             return self._evaluate_expression(expression, bindings)
         return self._fold_structure(expression) or Deferred(expression, bindings)
 
@@ -149,7 +138,7 @@ class ExpressionFolder:
 
     def apply_default(self, argument: Term, default: Expr.Base) -> Term:
         """Returns a term for `argument`, or for `default` if that is None."""
-        if _is_defined(argument):
+        if is_defined(argument):
             return argument
         default_term = self.fold_expression(default)
         return default_term if isinstance(argument, Constant) else Defaulted(argument, default_term)
@@ -169,7 +158,7 @@ class ExpressionFolder:
 
     def _evaluate_constant(self, term: Term, node: Error.SourceNode) -> Term:
         try:
-            return Constant(evaluate_term(term, self._library, _NoOutputs()))
+            return Constant(evaluate_term(term, self._library, NoOutputs()))
         except EVALUATION_ERRORS as error:
             subject = f"an input of call {node.name}" if isinstance(node, Tree.Call) else node
             message = f"cannot evaluate {subject}: {describe_error(error)}"
@@ -247,7 +236,7 @@ def _select_defined_items(array: Gathered) -> Term | None:
     for gates, term in array.items:
         while isinstance(term, Guarded):
             gates, term = gates + term.gates, term.term
-        if _is_defined(term):
+        if is_defined(term):
             items.append(Guarded(gates, term))
         elif not isinstance(term, Constant):
             return None
@@ -267,7 +256,7 @@ def _fold_array_function(name: str, arguments: list[Term]) -> Term | None:
         items = [
             item for item in array.items if not (isinstance(item.term, Constant) and item.term.value.value is None)
         ]
-        return items[0].term if items and not items[0].gates and _is_defined(items[0].term) else None
+        return items[0].term if items and not items[0].gates and is_defined(items[0].term) else None
     operands = arguments if name in ("zip", "cross") else [item.term for item in array.items]
     rows = [row for row in map(get_possible_items, operands) if row is not None]
     if len(rows) != len(operands):
@@ -299,10 +288,10 @@ def _fold_array_function(name: str, arguments: list[Term]) -> Term | None:
     return gather_items(items, all(row.is_prefix for row in rows))
 
 
-def _is_defined(term: Term) -> bool:
+def is_defined(term: Term) -> bool:
     """Returns False if the value is None or may be None."""
     if isinstance(term, Coercion):
-        return not term.wdl_type.optional or _is_defined(term.term)
+        return not term.wdl_type.optional or is_defined(term.term)
     if isinstance(term, CallOutput):
         return not term.is_optional
     if isinstance(term, Constant):

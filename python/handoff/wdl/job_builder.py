@@ -33,8 +33,9 @@ from handoff.wdl.messages import (
     get_item_output,
     get_record_name,
 )
+from handoff.wdl.paths import make_absolute
 from handoff.wdl.plan import Call, Context, Plan, Split
-from handoff.wdl.storage import check_source, is_url, make_absolute
+from handoff.wdl.storage import check_source
 from handoff.wdl.terms import CallOutput, Guarded, Term, WorkflowError, contains_files, list_identifiers
 
 # A longer request is uploaded, because one argument is limited to 131,071 bytes.
@@ -49,8 +50,9 @@ def _compute_digest(text: str) -> str:
     return hashlib.sha256(os.fsencode(text)).hexdigest()[:32]
 
 
-def _sort_declarations(declarations: list[Tree.Decl]) -> list[Declaration]:
-    by_name = {declaration.name: declaration for declaration in declarations}
+def _sort_declarations(inputs: list[Tree.Decl], others: list[Tree.Decl]) -> list[Declaration]:
+    by_name = {declaration.name: declaration for declaration in (*inputs, *others)}
+    input_names = {declaration.name for declaration in inputs}
     graph = {
         name: [node.name for node in list_identifiers(declaration.expr) if node.referee is by_name.get(node.name)]
         if declaration.expr
@@ -58,16 +60,16 @@ def _sort_declarations(declarations: list[Tree.Decl]) -> list[Declaration]:
         for name, declaration in by_name.items()
     }
     names = graphlib.TopologicalSorter(graph).static_order()
-    return [Declaration(name, by_name[name].type, by_name[name].expr) for name in names]
+    return [Declaration(name, by_name[name].type, by_name[name].expr, name in input_names) for name in names]
 
 
 def _make_definition(task: Tree.Task, has_unknown_memory: bool) -> TaskDefinition:
     """A known `memory` is left out, so that a change to it outdates no result."""
     names = (*_EXIT_ATTRIBUTES, *(["memory"] if has_unknown_memory else []))
     return TaskDefinition(
-        declarations=_sort_declarations([*(task.inputs or []), *task.postinputs]),
+        declarations=_sort_declarations(task.inputs or [], task.postinputs),
         command=task.command,
-        outputs=_sort_declarations(task.outputs),
+        outputs=_sort_declarations([], task.outputs),
         runtime={name: task.runtime[name] for name in names if name in task.runtime},
         wdl_version=task.effective_wdl_version,
     )
@@ -90,7 +92,7 @@ def _find_input_accesses(definition: TaskDefinition) -> dict[str, Access]:
     expressions = [definition.command, *(item.expression for item in (*definition.declarations, *definition.outputs))]
     path_names = {name for expression in expressions if expression for name in _list_possible_paths(expression)}
     accesses = {}
-    for name, wdl_type, _ in definition.declarations:
+    for name, wdl_type, _, _ in definition.declarations:
         text_access = Access.PATH if name in path_names and _is_text(wdl_type) else Access.NAME
         accesses[name] = Access.CONTENT if contains_files(wdl_type) else text_access
     return accesses
@@ -107,7 +109,7 @@ def _add_sibling_files(dependencies: Dependencies, plan: Plan) -> None:
 
 
 def find_output_dependencies(plan: Plan, access: Access = Access.CONTENT) -> Dependencies:
-    dependencies = Dependencies()
+    dependencies = Dependencies(plan.library)
     for term in plan.outputs.values():
         dependencies.add_term(term, access)
     _add_sibling_files(dependencies, plan)
@@ -140,10 +142,15 @@ class _JobBuilder:
 
     def find_call_dependencies(self, call: Call) -> Dependencies:
         template = self._get_template(call)
-        dependencies = Dependencies(call.context.gates)
+        dependencies = Dependencies(self._plan.library, call.context.gates)
         dependencies.inputs[template.definition_input] = True
         for name, term in call.inputs.items():
             dependencies.add_term(term, template.input_accesses[name])
+        dependencies.source_paths.update(call.declared_files.source_paths)
+        for term in call.declared_files.terms:
+            declared = Dependencies(self._plan.library, call.context.gates)
+            declared.add_term(term, Access.CONTENT)
+            dependencies.sibling_reads |= declared.sibling_reads
         _add_sibling_files(dependencies, self._plan)
         return self._note_reads(dependencies)
 
@@ -152,7 +159,7 @@ class _JobBuilder:
         if split.array_output:
             indexes = {index for index in split.item_indexes if split.get_file_output(index) in self._read_outputs}
             self._read_items.setdefault(split.array_output, set()).update(indexes)
-        dependencies = Dependencies(split.context.gates)
+        dependencies = Dependencies(self._plan.library, split.context.gates)
         dependencies.add_term(split.term, self._get_access(split))
         return self._note_reads(dependencies)
 
@@ -175,7 +182,14 @@ class _JobBuilder:
         self._add_task(
             context,
             call.node,
-            CallAction(template.definition_input, call.inputs, runtime, requirements.has_unknown_memory, file_outputs),
+            CallAction(
+                template.definition_input,
+                call.inputs,
+                runtime,
+                requirements.has_unknown_memory,
+                file_outputs,
+                list(call.declared_files.source_paths),
+            ),
             [*context.prerequisites, *requirements.failures],
             dependencies,
             image=requirements.image if self._resolves_images else None,
@@ -215,13 +229,13 @@ class _JobBuilder:
             Guarded(context.gates, CallOutput(context.task_name, COMPLETION_OUTPUT, None, False))
             for context in contexts
         ]
-        has_relative_paths = any(make_absolute(path) != path for path in self._delivered.source_paths)
-        directory = os.getcwd() if has_relative_paths else "/"
+        paths = sorted(self._list_sources(self._delivered))
+        absolute_paths = {path: make_absolute(path) for path in paths if make_absolute(path) != path}
         task_name = f"{self._plan.name}.workflow-outputs"
         self._add_task(
             Context(task_name),
             None,
-            OutputsAction(self._plan.outputs, results_url, directory, sorted(self._delivered.file_outputs)),
+            OutputsAction(self._plan.outputs, results_url, absolute_paths, sorted(self._delivered.file_outputs)),
             prerequisites,
             find_output_dependencies(self._plan, Access.NAME),
             outputs=[WORKFLOW_OUTPUTS_FILE],
@@ -242,6 +256,10 @@ class _JobBuilder:
         self._read_outputs |= dependencies.file_outputs
         self._sized_outputs |= dependencies.sized_outputs
         return dependencies
+
+    def _list_sources(self, dependencies: Dependencies) -> set[str]:
+        paths = dependencies.source_paths
+        return paths.union(filter(self._plan.files.has_file, dependencies.possible_sources - paths))
 
     def _get_access(self, split: Split) -> Access:
         outputs = [split.get_file_output(index) for index in split.item_indexes]
@@ -266,16 +284,13 @@ class _JobBuilder:
         for term in prerequisites:
             dependencies.add_term(term, Access.NAME)
         task_name, inputs = context.task_name, dependencies.inputs
-        source_files = {path: self._add_source(path, node, task_name) for path in sorted(dependencies.source_paths)}
+        paths = sorted(self._list_sources(dependencies))
+        source_files = {path: self._add_source(path, node, task_name) for path in paths}
         inputs.update(dict.fromkeys(source_files.values(), True))
-        absolute_paths = {
-            path: make_absolute(path) for path in source_files if not path.startswith("/") and not is_url(path)
-        }
+        locations = {path: location for path in paths if (location := self._plan.files.find_location(path)) != path}
         file_outputs = sorted(dependencies.file_outputs)
         argument = encode_message(
-            Request(
-                task_name, self._plan.wdl_version, action, prerequisites, file_outputs, source_files, absolute_paths
-            )
+            Request(task_name, self._plan.wdl_version, action, prerequisites, file_outputs, source_files, locations)
         )
         if len(argument) > _MAX_ARGUMENT_LENGTH:
             inputs[name := self._add_message(argument)] = True

@@ -4,18 +4,22 @@ from __future__ import annotations
 
 import hashlib
 import io
+import json
 import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import IO, Any
 
-from WDL import Expr, StdLib, Type, Value
+from WDL import Env, Expr, StdLib, Type, Value
 
+from handoff.wdl.paths import split_location
+from handoff.wdl.terms import SCOPE_BINDING, WrittenFile
 from handoff.wdl.values import parse_float, parse_integer
 
 # Outside a task, the value of a File that a call has written starts with this.
 CALL_FILE_PREFIX = "/handoff-call/"
+_WRITTEN_FILE_PREFIX = f"{CALL_FILE_PREFIX}_written/"
 _UNIT_SIZES = {"B": 1} | {
     f"{prefix}{infix}{suffix}": base**exponent
     for exponent, prefix in enumerate("KMGT", 1)
@@ -35,13 +39,12 @@ def check_text(text: str) -> str:
     return text
 
 
-def rewrite_texts(value: Value.Base, rewrite: Callable[[str], str]) -> Value.Base:
-    """Applies `rewrite` to a String that has the value of a call's File, or to each such item of an array."""
-    if isinstance(value, Value.Array) and isinstance(value.type, Type.Array):
-        return Value.Array(value.type.item_type, [rewrite_texts(item, rewrite) for item in value.value])
-    return (
-        Value.String(rewrite(value.value)) if type(value) is Value.String and CALL_FILE_PREFIX in value.value else value
-    )
+def list_strings(value: Value.Base) -> Iterator[Value.String]:
+    """Yields the Strings within `value` that are no Files."""
+    if type(value) is Value.String:
+        yield value
+    for child in value.children:
+        yield from list_strings(child)
 
 
 def _get_unit_size(unit: str) -> int:
@@ -71,11 +74,6 @@ def _compute_remainder(left: Value.Int, right: Value.Int) -> Value.Int:
     return Value.Int(left.value - right.value * _divide_numbers(left.value, right.value))
 
 
-def _get_basename(path: Value.String, suffix: Value.Base | None = None) -> Value.String:
-    """miniwdl removes the whole name for an empty `suffix`."""
-    return Value.String(os.path.basename(path.value).removesuffix((suffix and suffix.value) or ""))
-
-
 def _check_json_keys(value: Value.Base) -> Value.Base:
     if isinstance(value, Value.Map) and not all(isinstance(key, Value.String) for key, _ in value.value):
         raise ValueError(f"JSON needs String keys, and the value is of type {value.type}")
@@ -84,40 +82,96 @@ def _check_json_keys(value: Value.Base) -> Value.Base:
     return value
 
 
-class FileAccess:
-    """Maps the values of Files to paths. The write_* functions create their files in `write_directory`."""
+def _serialize_json(value: Value.Base, stream: IO[bytes]) -> None:
+    stream.write(json.dumps(_check_json_keys(value).json).encode())
 
-    def __init__(self, write_directory: str) -> None:
-        self.write_directory = write_directory
+
+_SERIALIZERS: dict[str, tuple[Type.Base, Callable[[Value.Base, IO[bytes]], None]]] = {
+    "write_lines": (Type.Array(Type.String()), StdLib._serialize_lines),
+    "write_tsv": (Type.Array(Type.Array(Type.String())), StdLib._serialize_tsv),
+    "write_map": (Type.Map((Type.Any(), Type.Any())), StdLib._serialize_map),
+    "write_json": (Type.Any(), _serialize_json),
+}
+
+
+def _serialize_file(file: WrittenFile) -> bytes:
+    argument_type, serialize_value = _SERIALIZERS[file.function_name]
+    serialize_value(file.argument.coerce(argument_type), buffer := io.BytesIO())
+    return buffer.getvalue()
+
+
+class FileAccess:
+    """Maps the values of Files to paths. A file of `written_files` is created only for a receiver of its path."""
+
+    def __init__(self, written_files: dict[str, WrittenFile]) -> None:
+        self.written_files = written_files
 
     def get_readable_path(self, value: str) -> str:
-        """Returns a path that this process can open."""
+        """Returns a path that this process can open. `value` is not in `written_files`."""
         return value
-
-    def get_size(self, value: str) -> int:
-        return os.path.getsize(self.get_readable_path(value))
 
     def get_visible_path(self, value: str) -> str:
         """Returns the path or the URL at which the receiver of the value, a command or the user, finds the file."""
         return value
 
-    def get_written_value(self, name: str) -> str:
-        """Returns the value of the file `name` of `write_directory`."""
-        return f"{self.write_directory}/{name}"
+    def translate_text(self, text: str) -> str:
+        """Replaces the values of calls' Files in `text` with their visible paths, where that is possible."""
+        return text
+
+    def open_file(self, value: str) -> IO[bytes]:
+        """In a written file, an expression sees the values of Files, which are valid in every task."""
+        if value in self.written_files:
+            return io.BytesIO(_serialize_file(self.written_files[value]))
+        return open(self.get_readable_path(value), "rb")
+
+    def get_size(self, value: str) -> int:
+        if value in self.written_files:
+            return len(_serialize_file(self.written_files[value]))
+        return os.path.getsize(self.get_readable_path(value))
+
+    def add_written_file(self, identity: str, file: WrittenFile) -> str:
+        """Returns a value that is the same in a rerun, and differs for another `identity` or other contents."""
+        name = hashlib.sha256(f"{identity}\0".encode() + _serialize_file(file)).hexdigest()[:32]
+        self.written_files[value := _WRITTEN_FILE_PREFIX + name] = file
+        return value
+
+    def render_file(self, file: WrittenFile) -> bytes:
+        """Returns the contents with visible paths."""
+        contents = _serialize_file(file._replace(argument=self.make_visible(file.argument)))
+        check_text(contents.decode())
+        return contents
 
     def make_visible(self, value: Value.Base) -> Value.Base:
-        return Value.rewrite_paths(value, lambda file: self.get_visible_path(file.value))
+        visible_value = Value.rewrite_paths(value, lambda file: self.get_visible_path(file.value))  # A deep copy.
+        for string in list_strings(visible_value):
+            if CALL_FILE_PREFIX in string.value:
+                string.value = self.translate_text(string.value)
+        return visible_value
 
 
-class _WriteFunction(StdLib.StaticFunction):
-    """A write_* function that writes the visible path of each File, so that the reader can open it."""
-
-    def __init__(self, function: StdLib.StaticFunction, files: FileAccess) -> None:
-        super().__init__(function.name, function.argument_types, function.return_type, function.F)
+class _WriteFunction(StdLib.Function):
+    def __init__(self, files: FileAccess) -> None:
         self._files = files
 
+    def infer_type(self, expr: Expr.Apply) -> Type.Base:
+        return Type.File()
+
+    def __call__(self, expr: Expr.Apply, env: Env.Bindings[Value.Base], stdlib: StdLib.Base) -> Value.Base:
+        file = WrittenFile(expr.function_name, expr.arguments[0].eval(env, stdlib))
+        return Value.File(self._files.add_written_file(f"{env[SCOPE_BINDING].value} {vars(expr)['site_name']}", file))
+
+
+class _BasenameFunction(StdLib.EagerFunction):
+    """A File has the name at which a command gets it. miniwdl removes the whole name for an empty suffix."""
+
+    def infer_type(self, expr: Expr.Apply) -> Type.Base:
+        return Type.String()
+
     def _call_eager(self, expr: Expr.Apply, arguments: list[Value.Base]) -> Value.Base:
-        return super()._call_eager(expr, [self._files.make_visible(argument) for argument in arguments])
+        path = arguments[0].coerce(Type.String()).value
+        suffix = arguments[1].coerce(Type.String(optional=True)).value if arguments[1:] else None
+        name = split_location(path).name if isinstance(arguments[0], Value.File) else os.path.basename(path)
+        return Value.String(name.removesuffix(suffix or ""))
 
 
 class _SizeFunction(StdLib.EagerFunction):
@@ -139,47 +193,26 @@ class Library(StdLib.TaskOutputs):
     """Has the functions of WDL 1.1. The type check has limited each document to those of its own version."""
 
     def __init__(self, files: FileAccess) -> None:
-        super().__init__("1.1", files.write_directory)  # type: ignore[no-untyped-call]
+        super().__init__("1.1", write_dir=os.devnull)  # type: ignore[no-untyped-call]
         self.files = files
         self._div = StdLib._ArithmeticOperator("/", _divide_numbers)
         self._override_static("_rem", _compute_remainder)
         self._override_static("read_string", self._read_string)
         self._override_static("read_int", lambda file: parse_integer(self._read_string(file).value))
         self._override_static("read_float", lambda file: parse_float(self._read_string(file).value))
-        write_json = vars(self)["write_json"].F
-        self._override_static("write_json", lambda value: write_json(_check_json_keys(value)))
-        for name in ("write_lines", "write_tsv", "write_map", "write_json"):
-            setattr(self, name, _WriteFunction(getattr(self, name), files))
-        self._override_static("basename", _get_basename)
-        vars(self)["size"] = _SizeFunction(files)
+        vars(self).update(dict.fromkeys(_SERIALIZERS, _WriteFunction(files)))
+        vars(self).update(basename=_BasenameFunction(), size=_SizeFunction(files))
 
     def _read_string(self, file: Value.File) -> Value.String:
         """Strips every trailing line break, where miniwdl strips one."""
-        with open(self._devirtualize_filename(file.value), "rb") as stream:
+        with self.files.open_file(file.value) as stream:
             return Value.String(stream.read().decode("utf-8-sig").rstrip("\r\n"))
 
     def _read(self, parse: Callable[[str], Value.Base]) -> Callable[[Value.File], Value.Base]:
         """miniwdl uses the encoding of the locale, and keeps the byte order mark that spreadsheets write."""
 
         def read_value(file: Value.File) -> Value.Base:
-            with open(self._devirtualize_filename(file.value), encoding="utf-8-sig") as stream:
+            with io.TextIOWrapper(self.files.open_file(file.value), encoding="utf-8-sig") as stream:
                 return parse(stream.read())
 
         return read_value
-
-    def _devirtualize_filename(self, filename: str) -> str:
-        return self.files.get_readable_path(filename)
-
-    def _write(self, serialize: Callable[[Value.Base, IO[bytes]], None]) -> Callable[[Value.Base], Value.File]:
-        """Names a written file after its content, so that a rerun produces the same value."""
-
-        def write_value(value: Value.Base) -> Value.File:
-            serialize(value, buffer := io.BytesIO())
-            check_text(buffer.getvalue().decode())
-            name = hashlib.sha256(buffer.getvalue()).hexdigest()[:32]
-            os.makedirs(self.files.write_directory, exist_ok=True)
-            with open(f"{self.files.write_directory}/{name}", "wb") as stream:
-                stream.write(buffer.getvalue())
-            return Value.File(self.files.get_written_value(name))
-
-        return write_value

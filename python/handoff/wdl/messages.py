@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from WDL import Error, Expr, Type, Value
 
 from handoff.wdl import terms
-from handoff.wdl.terms import Term
+from handoff.wdl.terms import Term, WrittenFile
 
 # These are no WDL identifiers, so they differ from the names of a call's own outputs.
 RECORD_OUTPUT = "values.json"
@@ -27,6 +27,7 @@ class Declaration(NamedTuple):
     name: str
     wdl_type: Type.Base
     expression: Expr.Base | None
+    is_input: bool
 
 
 class TaskDefinition(NamedTuple):
@@ -43,6 +44,7 @@ class CallAction(NamedTuple):
     """Runs one shard of a call. `runtime` overrides attributes of the definition.
 
     `file_outputs` names the outputs that it writes, and tells for each whether it is a directory or the file itself.
+    `declared_sources` has the source files that the task's own declarations name.
     """
 
     definition_input: str
@@ -50,6 +52,7 @@ class CallAction(NamedTuple):
     runtime: dict[str, Term]
     has_unknown_memory: bool
     file_outputs: dict[str, bool]
+    declared_sources: list[str]
 
 
 class SplitAction(NamedTuple):
@@ -67,11 +70,11 @@ class SplitAction(NamedTuple):
 
 
 class OutputsAction(NamedTuple):
-    """Writes the outputs of the workflow to a results URL. Relative paths start at `client_directory`."""
+    """Writes the outputs of the workflow to a results URL. `absolute_paths` is for the source files among them."""
 
     outputs: dict[str, Term]
     results_url: str
-    client_directory: str
+    absolute_paths: dict[str, str]
     delivered_outputs: list[str]
 
 
@@ -79,7 +82,7 @@ class Request(NamedTuple):
     """The work of one task, which fails if one of `prerequisites` cannot be evaluated.
 
     `file_outputs` has the inputs with files of other tasks, and `source_files` maps paths and URLs to input names.
-    `absolute_paths` has those of the relative ones among them.
+    `locations` has those of them that are not their own location.
     """
 
     task_name: str
@@ -88,16 +91,20 @@ class Request(NamedTuple):
     prerequisites: list[Term]
     file_outputs: list[str]
     source_files: dict[str, str]
-    absolute_paths: dict[str, str]
+    locations: dict[str, str]
 
 
 class StoredFile(NamedTuple):
-    """A File with the WDL value `value`. `path` is that of its `output`, as TASK/OUTPUT, or is below it."""
+    """A File with the WDL value `value`. `path` is that of its `output`, as TASK/OUTPUT, or is below it.
+
+    `location` decides its name and its siblings for a command.
+    """
 
     value: str
     output: str
     path: str
     size_bytes: int
+    location: str
 
 
 class Record(NamedTuple):
@@ -105,6 +112,7 @@ class Record(NamedTuple):
 
     values: dict[str, Value.Base]
     files: list[StoredFile]
+    written_files: dict[str, WrittenFile]
 
 
 def get_item_output(array_output: str, index: int) -> str:

@@ -10,25 +10,28 @@ import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
-from handoff.wdl.library import FileAccess, Library, check_text, rewrite_texts
+from handoff.wdl.library import FileAccess, Library, check_text
 from handoff.wdl.messages import WORKFLOW_OUTPUTS_FILE, WRITTEN_FILES_DIRECTORY, OutputsAction, Request
+from handoff.wdl.paths import is_url, make_absolute
 from handoff.wdl.records import Records
 from handoff.wdl.sandbox import Sandbox, describe_errors
-from handoff.wdl.storage import SourceFiles, check_source, make_absolute
+from handoff.wdl.storage import SourceFiles, check_source
 from handoff.wdl.terms import Term, WorkflowError, evaluate_term
 
 
 def _format_outputs(outputs: dict[str, Term], library: Library, records: Records) -> bytes:
-    def translate_text(text: str) -> str:
-        return library.files.get_visible_path(text) if text in records.files else text
-
     values = {}
     for name, term in outputs.items():
         with describe_errors(f"output {name}"):
-            value = library.files.make_visible(evaluate_term(term, library, records))
-            values[name] = rewrite_texts(value, translate_text).json
+            values[name] = library.files.make_visible(evaluate_term(term, library, records)).json
             check_text(json.dumps(values[name]))
     return (json.dumps(values, indent=2) + "\n").encode()
+
+
+def _translate_file_value(text: str, files: FileAccess, records: Records, file_outputs: set[str]) -> str:
+    """Only a String that is exactly a delivered File gets the path of that result."""
+    is_delivered = text in files.written_files or records.find_path(text, file_outputs)
+    return files.get_visible_path(text) if is_delivered else text
 
 
 def _sync_path(path: Path) -> None:
@@ -77,10 +80,18 @@ class ReplacedFile:
 
 class _DirectoryFiles(SourceFiles):
     def __init__(self, directory: str, download_directory: str, records: Records, file_outputs: set[str]) -> None:
-        super().__init__(f"{directory}/{WRITTEN_FILES_DIRECTORY}", download_directory)
+        super().__init__(download_directory, records.written_files)
         self._directory, self._records, self._file_outputs = directory, records, file_outputs
 
+    def translate_text(self, text: str) -> str:
+        return _translate_file_value(text, self, self._records, self._file_outputs)
+
     def get_visible_path(self, value: str) -> str:
+        if value in self.written_files:
+            name = f"{WRITTEN_FILES_DIRECTORY}/{os.path.basename(value)}"
+            contents = self.render_file(self.written_files[value])
+            ReplacedFile(self._directory, name).write_contents(contents)
+            return make_absolute(f"{self._directory}/{name}")
         result_path = self._records.find_path(value, self._file_outputs)
         path = f"{self._directory}/{result_path}" if result_path else value
         if reason := check_source(path):
@@ -127,19 +138,28 @@ class _UrlFiles(FileAccess):
     """The sandbox has only the files that an expression reads."""
 
     def __init__(self, task_name: str, action: OutputsAction, sandbox: Sandbox) -> None:
-        super().__init__(f"out/{WRITTEN_FILES_DIRECTORY}")
+        super().__init__(sandbox.written_files)
         self._task_name, self._action, self._sandbox, self._records = task_name, action, sandbox, sandbox.records
         self._delivered_outputs = set(action.delivered_outputs)
+
+    def translate_text(self, text: str) -> str:
+        return _translate_file_value(text, self, self._records, self._delivered_outputs)
 
     def get_visible_path(self, value: str) -> str:
         if path := self._records.find_path(value, self._delivered_outputs):
             return f"{self._action.results_url}/{path}"
-        if os.path.dirname(value) == self.write_directory:
-            return f"{self._action.results_url}/{self._task_name}/{value.removeprefix('out/')}"
-        return make_absolute(value, self._action.client_directory)
+        if value in self.written_files:
+            path = f"{WRITTEN_FILES_DIRECTORY}/{os.path.basename(value)}"
+            os.makedirs(f"out/{WRITTEN_FILES_DIRECTORY}", exist_ok=True)
+            Path("out", path).write_bytes(self.render_file(self.written_files[value]))
+            return f"{self._action.results_url}/{self._task_name}/{path}"
+        path = self._action.absolute_paths.get(value, value)
+        if not path.startswith("/") and not is_url(path):
+            raise WorkflowError(f"path={value!r} is neither an input file of the workflow nor a File output")
+        return path
 
     def get_readable_path(self, value: str) -> str:
-        return value if os.path.dirname(value) == self.write_directory else self._sandbox.get_readable_path(value)
+        return self._sandbox.get_readable_path(value)
 
     def get_size(self, value: str) -> int:
         size_bytes = self._records.find_size(value)

@@ -8,8 +8,10 @@ from typing import NamedTuple
 
 from WDL import Tree
 
+from handoff.wdl.library import Library
 from handoff.wdl.messages import get_item_output
 from handoff.wdl.runtime import Requirements
+from handoff.wdl.storage import SourceFiles
 from handoff.wdl.terms import Gate, Term
 
 
@@ -30,9 +32,19 @@ class Context(NamedTuple):
         return self.qualified_name + self.shard_suffix
 
 
+class DeclaredFiles(NamedTuple):
+    """`terms` depend on calls, so they may name further File outputs of those."""
+
+    source_paths: tuple[str, ...] = ()
+    terms: tuple[Term, ...] = ()
+
+
 @dataclass
 class Call:
-    """One shard of a call of a task. `runtime` has the attributes that the inputs file sets."""
+    """One shard of a call of a task. `runtime` has the attributes that the inputs file sets.
+
+    `declared_files` has the Files that the task's own declarations name.
+    """
 
     context: Context
     node: Tree.Call | Tree.Task
@@ -40,6 +52,7 @@ class Call:
     inputs: dict[str, Term]
     runtime: dict[str, Term]
     requirements: Requirements
+    declared_files: DeclaredFiles
 
 
 @dataclass
@@ -64,6 +77,8 @@ class Plan:
 
     name: str
     wdl_version: str
+    files: SourceFiles
+    library: Library
     calls: list[Call] = field(default_factory=list)
     splits: list[Split] = field(default_factory=list)
     outputs: dict[str, Term] = field(default_factory=dict)

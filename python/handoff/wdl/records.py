@@ -5,16 +5,17 @@ from __future__ import annotations
 from WDL import Value
 
 from handoff.wdl.messages import COMPLETION_OUTPUT, LENGTH_OUTPUT, Record, StoredFile, get_record_name, read_message
-from handoff.wdl.terms import CallOutput, Gate, WorkflowError
+from handoff.wdl.terms import CallOutput, Gate, WorkflowError, WrittenFile
 
 
 class Records:
-    """`files` has the Files of the records that were read, by their WDL values."""
+    """`files` and `written_files` have the Files of the records that were read, by their WDL values."""
 
     def __init__(self, directory: str) -> None:
         self._directory = directory
         self._records: dict[str, Record] = {}
         self.files: dict[str, list[StoredFile]] = {}
+        self.written_files: dict[str, WrittenFile] = {}
 
     def find_path(self, value: str, file_outputs: set[str]) -> str | None:
         """Returns the path of a File in one of `file_outputs`."""
@@ -41,4 +42,5 @@ class Records:
                 raise WorkflowError(f"{task_name} has failed") from None
             for file in self._records[name].files:
                 self.files.setdefault(file.value, []).append(file)
+            self.written_files.update(self._records[name].written_files)
         return self._records[name]

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import os
 import sys
+from collections.abc import Iterator
 
 from WDL import Value
 
 from handoff.wdl.call_runner import CallRunner, ExitCodeError
 from handoff.wdl.command import restore_locale_variable
+from handoff.wdl.library import list_strings
 from handoff.wdl.messages import (
     LAUNCH_SCRIPT,
     LENGTH_OUTPUT,
@@ -23,25 +25,40 @@ from handoff.wdl.messages import (
     read_message,
     write_record,
 )
+from handoff.wdl.paths import split_location
 from handoff.wdl.sandbox import Sandbox
 from handoff.wdl.terms import EVALUATION_ERRORS, WorkflowError, describe_error, list_paths
 from handoff.wdl.values import select_float_format
 
 
+def _list_files(value: Value.Base, sandbox: Sandbox) -> Iterator[str]:
+    """Yields the Files of `value`, and those that its written files list."""
+    for path in list_paths(value):
+        yield path
+        if file := sandbox.written_files.get(path):
+            yield from _list_files(file.argument, sandbox)
+            for string in list_strings(file.argument):
+                for mentioned_path in sandbox.list_mentioned_files(string.value):
+                    yield from _list_files(Value.File(mentioned_path), sandbox)
+
+
 def _write_item(task_name: str, name: str, item: Value.Base, action: SplitAction, sandbox: Sandbox) -> None:
-    """The Files keep their values, so that a consumer finds them beside the other files of their call."""
-    files: list[StoredFile] = []
-    for value in dict.fromkeys(list_paths(item)) if action.records_sizes else ():
-        if value in sandbox.records.files and not action.stores_files:
-            files += sandbox.records.files[value]
-            continue
-        path = f"{name}/{len(files)}/{os.path.basename(value)}"
-        files.append(StoredFile(value, f"{task_name}/{name}", f"{task_name}/{path}", sandbox.get_size(value)))
-        if action.stores_files:
-            sandbox.store_file(sandbox.get_readable_path(value), f"out/{path}")
+    """The Files keep their values and locations, so that a consumer finds them beside their siblings."""
+    record = Record({name: item}, [], {})
+    for value in dict.fromkeys(_list_files(item, sandbox)):
+        if value in sandbox.written_files:
+            record.written_files[value] = sandbox.written_files[value]
+        elif action.records_sizes and not action.stores_files and value in sandbox.records.files:
+            record.files.extend(sandbox.records.files[value])
+        elif action.records_sizes:
+            location, size_bytes = sandbox.get_location(value), sandbox.get_size(value)
+            path = f"{name}/{len(record.files)}/{split_location(location).name}"
+            record.files.append(StoredFile(value, f"{task_name}/{name}", f"{task_name}/{path}", size_bytes, location))
+            if action.stores_files:
+                sandbox.store_file(sandbox.get_readable_path(value), f"out/{path}")
     if action.stores_files:
         os.makedirs(f"out/{name}", exist_ok=True)
-    write_record(f"out/{get_record_name(name)}", Record({name: item}, files))
+    write_record(f"out/{get_record_name(name)}", record)
 
 
 def _split_array(task_name: str, action: SplitAction, sandbox: Sandbox) -> None:
@@ -57,7 +74,7 @@ def _split_array(task_name: str, action: SplitAction, sandbox: Sandbox) -> None:
     for index in action.item_indexes if action.max_length is None else range(len(items)):
         if index < len(items):
             _write_item(task_name, str(index), items[index], action, sandbox)
-    write_record(f"out/{RECORD_OUTPUT}", Record({LENGTH_OUTPUT: Value.Int(len(items))}, []))
+    write_record(f"out/{RECORD_OUTPUT}", Record({LENGTH_OUTPUT: Value.Int(len(items))}, [], {}))
 
 
 def _run_request(request: Request, container_arguments: list[str]) -> None:

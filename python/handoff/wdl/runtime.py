@@ -13,6 +13,7 @@ from WDL import Expr, Tree
 from handoff.wdl.call_runner import RUNNER_MEMORY_BYTES
 from handoff.wdl.documents import make_error
 from handoff.wdl.library import parse_size
+from handoff.wdl.paths import make_absolute
 from handoff.wdl.terms import Constant, Failure, Term
 
 # If `memory` depends on a call, the runner fails at once until an attempt has enough.
@@ -46,7 +47,7 @@ def _parse_image(value: Any) -> str:
     """Returns the `container` of a job file for the first supported image of an array, or for a String."""
     for name in map(str, value if isinstance(value, list) else [value]):
         if name.startswith(("/", "./", "../", "file://")) or (name.endswith(".sif") and "://" not in name):
-            path = os.path.abspath(name.removeprefix("file://"))
+            path = make_absolute(name.removeprefix("file://"))
             if not os.path.exists(path):
                 raise ValueError(f"path={path!r} does not exist")
             return path

@@ -6,17 +6,10 @@ import os
 import subprocess
 
 from handoff.wdl.library import FileAccess
-from handoff.wdl.terms import WorkflowError
+from handoff.wdl.paths import is_url, make_absolute
+from handoff.wdl.terms import WorkflowError, WrittenFile
 
 _SOURCE_SCHEMES = ("s3", "https", "http", "file")
-
-
-def is_url(path: str) -> bool:
-    return "://" in path
-
-
-def make_absolute(path: str, directory: str = "") -> str:
-    return path if is_url(path) else os.path.abspath(os.path.join(directory, path))
 
 
 def check_source(path: str) -> str | None:
@@ -43,11 +36,35 @@ def read_url(url: str) -> bytes:
 class SourceFiles(FileAccess):
     """The client's access to local files and URLs. It downloads a URL once, to `download_directory`."""
 
-    def __init__(self, write_directory: str, download_directory: str) -> None:
-        super().__init__(write_directory)
+    def __init__(self, download_directory: str, written_files: dict[str, WrittenFile]) -> None:
+        super().__init__(written_files)
         self._download_directory = download_directory
         self._download_paths: dict[str, str] = {}
         self._url_sizes: dict[str, int] = {}
+        self._existence: dict[str, bool] = {}
+        self._directories: dict[str, str] = {}
+        self._directories_by_real_path: dict[str, str] = {}
+
+    def has_file(self, value: str) -> bool:
+        if value not in self._existence:
+            try:
+                self._existence[value] = not check_source(value) and self.get_size(value) >= 0
+            except WorkflowError:
+                self._existence[value] = False
+        return self._existence[value]
+
+    def find_location(self, value: str) -> str:
+        """A local directory has its first spelling, so that a new target of a symbolic link alone outdates nothing."""
+        path = value.removeprefix("file://")
+        if is_url(path):
+            return path
+        directory, name = os.path.split(path)
+        if directory not in self._directories:
+            real_path = os.path.realpath(directory)
+            self._directories[directory] = self._directories_by_real_path.setdefault(
+                real_path, make_absolute(directory)
+            )
+        return os.path.join(self._directories[directory], name)
 
     def get_readable_path(self, value: str) -> str:
         if not is_url(value):

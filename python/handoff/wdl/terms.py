@@ -16,6 +16,15 @@ class WorkflowError(Exception):
 
 
 EVALUATION_ERRORS = (Error.RuntimeError, WorkflowError, OSError, ValueError)
+# An environment has the name of its scope under this name, which is no WDL identifier.
+SCOPE_BINDING = "_scope"
+
+
+class WrittenFile(NamedTuple):
+    """A file from a write_* function. Its contents depend on where its reader has the Files of `argument`."""
+
+    function_name: str
+    argument: Value.Base
 
 
 class Gate(NamedTuple):
@@ -93,10 +102,11 @@ class Coercion(NamedTuple):
 
 
 class Deferred(NamedTuple):
-    """An expression, with a term for each of its identifiers."""
+    """An expression, with a term for each of its identifiers. `scope_name` tells the written files of shards apart."""
 
     expression: Expr.Base
     bindings: dict[str, Term]
+    scope_name: str = ""
 
 
 Term = (
@@ -122,6 +132,14 @@ class OutputSource(Protocol):
     def is_open(self, gate: Gate) -> bool: ...
 
 
+class NoOutputs:
+    def get_output(self, output: CallOutput) -> Value.Base:
+        raise AssertionError(f"a constant expression refers to {output}")
+
+    def is_open(self, gate: Gate) -> bool:
+        raise AssertionError(f"a constant expression refers to {gate}")
+
+
 def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
 
@@ -143,6 +161,17 @@ def list_identifiers(expression: Expr.Base) -> list[Expr.Ident]:
     return _IDENTIFIERS[id(expression)][1]
 
 
+# By the id of an expression, which its document keeps alive.
+_WRITES_FILE: dict[int, bool] = {}
+
+
+def writes_file(expression: Expr.Base) -> bool:
+    if id(expression) not in _WRITES_FILE:
+        names = (node.function_name for node in walk_expression(expression) if isinstance(node, Expr.Apply))
+        _WRITES_FILE[id(expression)] = any(name.startswith("write_") for name in names)
+    return _WRITES_FILE[id(expression)]
+
+
 def contains_files(wdl_type: Type.Base) -> bool:
     return isinstance(wdl_type, Type.File) or any(map(contains_files, wdl_type.parameters))
 
@@ -154,6 +183,11 @@ def list_paths(value: Value.Base) -> Iterator[str]:
         yield from list_paths(child)
 
 
+def make_environment(scope_name: str) -> Env.Bindings[Value.Base]:
+    environment: Env.Bindings[Value.Base] = Env.Bindings()
+    return environment.bind(SCOPE_BINDING, Value.String(scope_name))
+
+
 def evaluate_term(term: Term, library: StdLib.Base, source: OutputSource) -> Value.Base:
     def evaluate_child(child: Term) -> Value.Base:
         return evaluate_term(child, library, source)
@@ -163,7 +197,7 @@ def evaluate_term(term: Term, library: StdLib.Base, source: OutputSource) -> Val
     if isinstance(term, Coercion):
         return evaluate_child(term.term).coerce(term.wdl_type)
     if isinstance(term, Deferred):
-        environment: Env.Bindings[Value.Base] = Env.Bindings()
+        environment = make_environment(term.scope_name)
         for name, wdl_type in {node.name: node.type for node in list_identifiers(term.expression)}.items():
             environment = environment.bind(name, evaluate_child(term.bindings[name]).coerce(wdl_type))
         return term.expression.eval(environment, library)
