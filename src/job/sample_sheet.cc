@@ -25,14 +25,23 @@ size_t count_known_names(const SheetRow& row, const std::set<std::string>& known
   });
 }
 
-bool is_comment(const SheetRow& row) {
-  return std::ranges::find_if_not(row.cells, &std::string::empty)->starts_with('#');
+const std::string& get_first_text(const SheetRow& row) {
+  return *std::ranges::find_if_not(row.cells, &std::string::empty);
+}
+
+bool is_comment(const SheetRow& row) { return get_first_text(row).starts_with('#'); }
+
+bool is_marked_as_title(const SheetRow& row) {
+  const std::string& text = get_first_text(row);
+  return text.starts_with('#') || text.starts_with("sep=") || text.ends_with(':');
 }
 
 struct Layout {
   char separator = kSheetSeparators[0];
   size_t header_index = 0;
   uint32_t header_line = 0;
+  // Of the next row that is not marked as a title. Unset for a label or a comment; "#sample" can be a header.
+  uint32_t first_data_line = UINT32_MAX;
   // Orders the layouts for the choice of an error message, and never decides between valid ones.
   std::tuple<size_t, bool, size_t> plausibility;
 };
@@ -48,7 +57,14 @@ std::vector<Layout> list_layouts(std::string_view text, const std::set<std::stri
       const size_t name_count = count_known_names(row, known_columns);
       // A header without any separator is that of a CSV file with one column.
       if (name_count < min_name_count || (row.cells.size() == 1 && separator != kSheetSeparators[0])) continue;
-      layouts.push_back({separator, index, row.line, {name_count, !is_comment(row), count_filled_cells(row)}});
+      const auto data_row = std::ranges::find_if_not(rows.begin() + index + 1, rows.end(), is_marked_as_title);
+      const bool has_data =
+          data_row != rows.end() && !get_first_text(row).ends_with(':') && !get_first_text(row).starts_with("# ");
+      layouts.push_back({separator,
+                         index,
+                         row.line,
+                         has_data ? data_row->line : UINT32_MAX,
+                         {name_count, !is_comment(row), count_filled_cells(row)}});
     }
   }
   std::ranges::stable_sort(layouts, [](const Layout& left, const Layout& right) {
@@ -127,8 +143,7 @@ class SheetReader {
 
   // Rejects a row above the header that can be data, as in a sheet that was sorted with its header, or the real header.
   void check_title(const SheetRow& row, bool is_above_empty_row) const {
-    const std::string& text = *std::ranges::find_if_not(row.cells, &std::string::empty);
-    if (text.starts_with('#') || text.starts_with("sep=") || text.ends_with(':')) return;
+    if (is_marked_as_title(row)) return;
     const size_t filled_count = count_filled_cells(row);
     const size_t name_count = count_known_names(row, known_columns_);
     const bool may_be_header =
@@ -142,7 +157,7 @@ class SheetReader {
     reject_job(
         "the row that starts with {} is above the header on line {}, so it may be a title or data; move it below "
         "the header, or put \"#\" before it",
-        quote_text(text), header_.line);
+        quote_text(get_first_text(row)), header_.line);
   }
 
   // The header of an appended sheet may have a byte order mark or another letter case. Rejects any other header.
@@ -236,6 +251,17 @@ std::string describe_layout(const Layout& layout) {
   return fmt::format("on line {} with the separator {}", layout.header_line, quote_text({&layout.separator, 1}));
 }
 
+// A header with rows of its own is no title, whatever its width and separator.
+void check_no_earlier_table(const Layout& chosen, const std::vector<Layout>& layouts, const std::string& path) {
+  for (const Layout& layout : layouts) {
+    if (layout.first_data_line >= chosen.header_line) continue;
+    reject_at(format_location(path, chosen.header_line),
+              "the row may be a second header that differs from the one {}; give all rows one header, or put \"# \" "
+              "before each row of a title",
+              describe_layout(layout));
+  }
+}
+
 }  // namespace
 
 std::string normalize_axis_name(std::string_view name) {
@@ -290,6 +316,7 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
     }
   }
   if (!reading) reject_at(first_error->location, "{}", first_error->message);
+  check_no_earlier_table(reading->first, layouts, path);
   return std::move(reading->second);
 }
 

@@ -180,11 +180,7 @@ class ArrayTemplates {
 
   uint32_t add_variant(const Assignment& assignment) {
     const GraphData& data = builder_.get_data();
-    const TaskCommand& command = keys_.command;
-    TaskKeys variant{
-        .retries = keys_.retries,
-        .command = {
-            .retry_memory = command.retry_memory, .resources = command.resources, .settings = command.settings}};
+    TaskKeys variant{.retries = keys_.retries, .command = keys_.command};
     allocator_.Clear();
     std::string rendered;
     for (const auto& [key, value] : keys_.column_resources) {

@@ -77,6 +77,20 @@ TEST_F(SheetReadingTest, NamesTheLineThatPreventsOneReading) {
   for (const auto& [sheet, expected_error] : error_cases) EXPECT_THAT(read_variables(sheet), HasSubstr(expected_error));
 }
 
+TEST_F(SheetReadingTest, SecondHeaderDoesNotTurnEarlierRowsIntoTitles) {
+  for (const char* first_header : {"sample,fastq", "#sample,fastq", "Sample,FASTQ"}) {
+    for (const char* second_table :
+         {"sample,fastq,sex\nC,c.fq,F\n", "sample;fastq\nC;c.fq\n", "sample\tfastq\nC\tc.fq\n",
+          "sex,sample,fastq\nF,C,c.fq\n", "sample,date,note\nB,2026-03-01,resequenced\n"}) {
+      const std::string sheet = fmt::format("{}\nA,a.fq\nB,b.fq\n{}", first_header, second_table);
+      for (const char* command : {"x", "x $sex"})
+        EXPECT_THAT(read_variables(sheet, "", "", command), HasSubstr("s.csv:4: ")) << sheet;
+    }
+  }
+  EXPECT_THAT(read_variables("sample,fastq,\nA,a.fq,\n,,\nsample,date,note\nA,May,again\n"), HasSubstr("s.csv:4: "));
+  EXPECT_EQ(read_variables("# sample, sex\nCohort of May\nsample,sex\nS1,F\n"), "sample=S1 sex=F");
+}
+
 TEST_F(SheetReadingTest, TableWithoutHeaderKeepsEveryValue) {
   constexpr std::string_view kList = ", header = false, columns = ['sample']";
   constexpr std::string_view kPairs = ", header = false, columns = ['sample', 'purity']";

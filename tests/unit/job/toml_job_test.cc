@@ -316,5 +316,18 @@ TEST_F(TomlJobTest, ReportsLineAndCause) {
       });
 }
 
+TEST_F(JobTest, StepKeepsItsContainerWithResourcesFromColumn) {
+  write_text("s.csv", "sample,threads\nA,2\n");
+  for (const char* image : {"default", "own"}) write_text(std::string(image) + "/bin/sh", "");
+  load_job("job.toml", R"(tables = ["s.csv"]
+container = "default"
+tasks.own = {for = "sample", command = "x", cpus = "{threads}", container = "own"}
+tasks.none = {for = "sample", command = "x", cpus = "{threads}", container = false}
+tasks.inherited = {for = "sample", command = "x", cpus = "{threads}"})");
+  EXPECT_THAT(get_spec("own/A").container().location(), testing::EndsWith("/own"));
+  EXPECT_FALSE(get_spec("none/A").has_container());
+  EXPECT_THAT(get_spec("inherited/A").container().location(), testing::EndsWith("/default"));
+}
+
 }  // namespace
 }  // namespace handoff
