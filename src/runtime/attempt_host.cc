@@ -343,7 +343,8 @@ void AttemptHost::handle_announcement(Attempt& attempt, uint32_t output_index, c
   ++attempt.storing_put_count;  // Keeps the sandbox.
   asio::post(loop_.file_pool, [=, this, sandbox = attempt.sandbox, respond = std::move(respond)]() mutable {
     const ShortageScope shortage;
-    const absl::Status status = record_put_source(*sandbox, write_watcher_, output_index, path, sender);
+    const absl::Status status = run_until_killed(
+        *sandbox, [&] { return record_put_source(*sandbox, write_watcher_, output_index, path, sender); });
     asio::post(loop_.io_context, [this, id = sandbox->id, status, respond = std::move(respond)] {
       Attempt& attempt = attempts_.at(id);
       if (is_shortage(status)) attempt.put_error = make_error_exit(status);

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "protocol/attempt_exit.h"
+#include "runtime/absent_outputs.h"
 
 namespace handoff::worker {
 namespace {
@@ -54,6 +55,15 @@ std::string describe_wait_status(int wait_status) {
                                                    : fmt::format("exited with code {}", exit_code);
 }
 
+// Whether the files of out/ are all that the attempt delivers.
+bool delivers_only_files(const Sandbox& sandbox) {
+  if (const std::lock_guard lock(sandbox.puts_mutex); !sandbox.put_sources.empty()) return false;
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  return !spec.keep_logs() && std::ranges::none_of(spec.optional_outputs(), [&](uint32_t index) {
+    return is_output_absent(sandbox, static_cast<int>(index));
+  });
+}
+
 }  // namespace
 
 reaper::BackgroundPolicy get_background_policy(const pb::TaskSpec& spec) {
@@ -68,9 +78,11 @@ reaper::Verdict wait_for_background_processes(ProcessLauncher& launcher, Sandbox
                                   get_time_us() - sandbox.started_at_us, {output_directory.c_str(), list_path.c_str()});
 }
 
-std::optional<TaskError> make_verdict_error(const pb::TaskSpec& spec, const reaper::Verdict& verdict) {
+std::optional<TaskError> make_verdict_error(const Sandbox& sandbox, const reaper::Verdict& verdict) {
   using Kind = reaper::Verdict::Kind;
-  if (verdict.kind == Kind::kSucceeded) return std::nullopt;
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  if (verdict.kind == Kind::kSucceeded || (verdict.kind == Kind::kBackgroundPipeBroken && delivers_only_files(sandbox)))
+    return std::nullopt;
   if (verdict.kind == Kind::kCancelled)
     return TaskError{.message = "the attempt was killed while it had background processes"};
   // A task can write to the report's FIFO, so the size is not trusted.

@@ -18,7 +18,7 @@ reaper::BackgroundPolicy get_background_policy(const pb::TaskSpec& spec);
 reaper::Verdict wait_for_background_processes(ProcessLauncher& launcher, Sandbox& sandbox);
 
 // Returns nothing for a success.
-std::optional<TaskError> make_verdict_error(const pb::TaskSpec& spec, const reaper::Verdict& verdict);
+std::optional<TaskError> make_verdict_error(const Sandbox& sandbox, const reaper::Verdict& verdict);
 
 // Returns the ProcessNames once the attempt has waited for them for about a second, and "" before.
 std::string read_background_processes(const Sandbox& sandbox);

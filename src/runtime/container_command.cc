@@ -3,11 +3,13 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <mntent.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <memory>
 
 #include "protocol/task_spec.h"
 #include "storage/environment_variables.h"
@@ -39,6 +41,33 @@ bool is_within(const fs::path& path, const fs::path& directory) {
   return std::mismatch(directory.begin(), directory.end(), path.begin(), path.end()).first == directory.end();
 }
 
+std::vector<fs::path> list_mount_points() {
+  std::vector<fs::path> paths;
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"), ::endmntent);
+  std::vector<char> buffer(16 * PATH_MAX);
+  for (mntent entry; table && ::getmntent_r(table.get(), &entry, buffer.data(), static_cast<int>(buffer.size()));)
+    paths.emplace_back(entry.mnt_dir);
+  return paths;
+}
+
+// As list_external_paths, with the mounts below them. Apptainer binds those too, but makes only the top read-only.
+std::map<fs::path, std::string> list_read_only_paths(const pb::TaskSpec& spec) {
+  const std::map<fs::path, std::string> external_paths = list_external_paths(spec);
+  std::map<fs::path, std::string> paths = external_paths;
+  const std::vector<fs::path> mount_points = paths.empty() ? std::vector<fs::path>() : list_mount_points();
+  for (const auto& [inner_path, own_path] : external_paths) {
+    std::error_code error;
+    const fs::path directory = fs::canonical(own_path, error);
+    if (error) continue;
+    for (const fs::path& mount_point : mount_points) {
+      // The task cannot reach a mount that another one hides or that this user may not access.
+      if (mount_point != directory && is_within(mount_point, directory) && fs::exists(mount_point, error))
+        paths.emplace(inner_path / mount_point.lexically_relative(directory), mount_point);
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
 std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, const std::string& image,
@@ -61,7 +90,7 @@ std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, cons
     arguments.push_back(format_mount(source_path, fmt::format("{}/{}", kConstantSandboxPath, name)));
   const std::string own_temporary_path = find_task_variable(spec, "TMPDIR").value_or("");
   if (own_temporary_path.starts_with('/')) arguments.push_back(format_mount(own_temporary_path, own_temporary_path));
-  for (const auto& [inner_path, own_path] : list_external_paths(spec))
+  for (const auto& [inner_path, own_path] : list_read_only_paths(spec))
     arguments.push_back(format_mount(own_path, inner_path, /*is_read_only=*/true));
   if (std::ranges::count(spec.resources(), "gpu", &pb::ResourceCount::name) > 0) arguments.emplace_back("--nv");
   arguments.push_back(image);
@@ -122,6 +151,14 @@ absl::StatusOr<std::string> resolve_container_path(const pb::TaskSpec& spec, con
     if (++link_count > kMaxLinkCount) return make_errno_status(ELOOP, path);
     pending_names.insert(pending_names.begin(), target.begin(), target.end());
     inner_path = inner_path.parent_path();
+  }
+  // The worker would find an empty mount point in such a directory.
+  const bool is_external =
+      std::ranges::any_of(external_paths, [&](const auto& entry) { return is_within(inner_path, entry.first); });
+  for (const auto& [mount_point, own_path] : external_paths) {
+    if (is_external || !is_within(mount_point, inner_path)) continue;
+    return absl::InvalidArgumentError(fmt::format("{} contains the external input {}; copy it instead of linking to it",
+                                                  inner_path.native(), mount_point.native()));
   }
   if (std::string own_path = convert_path(inner_path); !own_path.empty()) return own_path;
   return absl::InvalidArgumentError(fmt::format(

@@ -24,6 +24,8 @@ void PutSource::add_tree(const FileView& view, const std::string& path) {
   if (!std::filesystem::is_regular_file(path, error) && !std::filesystem::is_directory(path, error)) return;
   if (trees_.contains(path)) return;
   Tree& tree = trees_[path] = {.watches = {watcher_->add_watch(path)}, .identity = read_identity(path)};
+  std::vector<std::string> file_paths;
+  if (std::filesystem::is_regular_file(path, error)) file_paths.push_back(path);
   for (std::filesystem::recursive_directory_iterator entry(path, error); entry != end(entry); entry.increment(error)) {
     if (entry->is_symlink(error)) {
       // The put itself fails for a link without a target.
@@ -31,10 +33,23 @@ void PutSource::add_tree(const FileView& view, const std::string& path) {
       if (target.ok() && !target->starts_with(path + "/")) add_tree(view, *target);
     } else if (entry->is_directory(error)) {
       tree.watches.push_back(watcher_->add_watch(entry->path()));
+    } else if (entry->is_regular_file(error)) {
+      file_paths.push_back(entry->path());
     }
   }
   if (std::ranges::count(tree.watches, nullptr) > 0) tree.watches.clear();
   tree.stamp = reaper::compute_tree_stamp(path.c_str());
+  for (std::string& file_path : file_paths) {
+    if (const absl::StatusOr<FileDigest> digest = hash_file(file_path); digest.ok())
+      tree.digests.emplace_back(std::move(file_path), *digest);
+  }
+}
+
+bool PutSource::has_other_bytes(const Tree& tree) {
+  return std::ranges::any_of(tree.digests, [](const auto& entry) {
+    const auto& [path, digest] = entry;
+    return hash_file(path).value_or(digest) != digest;
+  });
 }
 
 bool PutSource::has_changed() const {
@@ -42,8 +57,9 @@ bool PutSource::has_changed() const {
     const auto& [path, tree] = entry;
     if (std::ranges::any_of(tree.watches, [&](const auto& watch) { return watcher_->was_written(*watch); }))
       return true;
-    return tree.identity == read_identity(path) ? tree.stamp != reaper::compute_tree_stamp(path.c_str())
-                                                : tree.watches.empty();
+    return tree.identity == read_identity(path)
+               ? tree.stamp != reaper::compute_tree_stamp(path.c_str()) || has_other_bytes(tree)
+               : tree.watches.empty();
   });
 }
 

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/checksum.h"
 #include "runtime/file_view.h"
 #include "runtime/write_watcher.h"
 
@@ -35,12 +36,15 @@ class PutSource {
   struct Tree {
     std::vector<std::shared_ptr<WriteWatcher::Watch>> watches;  // Empty if one could not be added.
     std::optional<Identity> identity;
-    std::optional<uint64_t> stamp;  // Also shows writes through a mapping or from another machine.
+    std::optional<uint64_t> stamp;  // Also shows writes from another machine.
+    // By path. A write through a mapping to a page that is dirty already shows in nothing else.
+    std::vector<std::pair<std::string, FileDigest>> digests;
   };
 
   PutSource(WriteWatcher& watcher, std::string name) : watcher_(&watcher), name_(std::move(name)) {}
 
   static std::optional<Identity> read_identity(const std::string& path);
+  static bool has_other_bytes(const Tree& tree);
 
   // Also adds the targets of the tree's symbolic links that are outside it.
   void add_tree(const FileView& view, const std::string& path);

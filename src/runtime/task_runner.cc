@@ -143,7 +143,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   ProcessExit process_exit = launcher_.run_command(
       command, sandbox.process, [&] { verdict = wait_for_background_processes(launcher_, sandbox); });
   std::optional<TaskError> error = wrapped_command.apply_report(process_exit);
-  if (verdict.kind != reaper::Verdict::Kind::kSucceeded) error = make_verdict_error(spec, verdict);
+  if (std::optional<TaskError> verdict_error = make_verdict_error(sandbox, verdict)) error = std::move(verdict_error);
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0) {
     error = find_undeclared_outputs(sandbox);
     if (!error && *log_watch) error = (*log_watch)->find_reopened_log();

@@ -165,7 +165,7 @@ std::optional<TaskError> WrappedCommand::apply_report(ProcessExit& exit) {
                                        sandbox_.get_spec().has_container() ? "container" : "wrapper"));
     return TaskError{pb::OUTCOME_FAILED, std::string(get_message(status))};
   }
-  return make_verdict_error(sandbox_.get_spec(), report.verdict);
+  return make_verdict_error(sandbox_, report.verdict);
 }
 
 }  // namespace handoff::worker

@@ -2,6 +2,7 @@
 
 import sys
 
+import pytest
 from harness import read_tree
 from test_background_processes import CONTAINER, STARTED, get_exit, make_tasks
 from test_capturing_wrappers import EXIT_PIPE_WRAPPER
@@ -170,6 +171,49 @@ def test_sigpipe_fails_a_task_whose_output_is_open_or_changes(start_cluster, res
         "changed-later": f"head -n 1 <({PRODUCER}) > out/x; ({AFTER_EXIT}; sleep 0.5; echo b >> out/x) &",
     }
     check_failures(start_cluster, results, commands, "was killed by signal 13")
+
+
+# The first stage dies of SIGPIPE after the command's exit, and the last one then sees the end of its input.
+TRUNCATED_STREAM = f"({AFTER_EXIT}; seq 1000000) | tee >(head -n 1 > /dev/null)"
+CRASHED_GATE = f"{{ {AFTER_EXIT}; first=$(seq 1000000 | head -n 1); touch out/pass; }}"
+
+
+@pytest.mark.parametrize(
+    ("commands", "keys"),
+    [
+        ({"put": f"{TRUNCATED_STREAM} | handoff put x - &"}, {}),
+        (
+            {"stdout": f"touch out/x; {TRUNCATED_STREAM} &", "stderr": f"touch out/x; {TRUNCATED_STREAM} >&2 &"},
+            {"keep_logs": True},
+        ),
+        (
+            {"gate": f"touch out/x; {CRASHED_GATE} &", "silent-gate": f"touch out/x; {CRASHED_GATE} > /dev/null &"},
+            {"optional_outputs": ["pass"]},
+        ),
+    ],
+    ids=["put", "logs", "gate"],
+)
+def test_sigpipe_of_a_background_job_fails_a_task_that_delivers_more_than_files(start_cluster, results, commands, keys):
+    wrappers = {name: wrapper for name, wrapper in WRAPPERS.items() if name != "host-proc"}  # For LeakSanitizer.
+    tasks = [
+        make_tasks({f"{name}-{suffix}": command}, wrapper=wrapper, **keys)[0]
+        for name, command in commands.items()
+        for suffix, wrapper in wrappers.items()
+    ]
+    cluster = start_cluster(worker_count=1, cpus=len(tasks))
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert {task["state"] for task in cluster.get_tasks(1).values()} == {"failed"}
+    for task in tasks:
+        assert "was killed by signal 13" in get_exit(cluster, task["name"])["message"], task["name"]
+
+
+def test_sigpipe_of_a_producer_fails_no_gate_with_kept_logs(start_cluster, results):
+    commands = {
+        "program": f"head -n 1 <(echo a; {AFTER_EXIT}; echo progress >&2; exec seq 1000000) > out/x",
+        "pipeline": f"head -n 1 <({PRODUCER} | cat) | tee out/x",
+    }
+    _, names = run_under_each_wrapper(start_cluster, results, commands, 0, keep_logs=True, optional_outputs=["pass"])
+    assert {name: (results / name / "x").read_text() for name in names} == dict.fromkeys(names, "a\n")
 
 
 def test_thousands_of_processes_may_be_left(start_cluster, results):

@@ -4,7 +4,9 @@ import json
 import os
 import shutil
 import subprocess
+import tempfile
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from container_images import Registry, create_image_directory
@@ -273,3 +275,27 @@ def test_new_external_entry_recomputes_a_container_that_could_not_see_it(
         tasks = make_tasks({"call": command}, container=str(image), inputs=[f"external/{name}" for name in external])
         cluster.run("run", cluster.write_job([{"external": external}, *tasks]), "--results", results, "--resume")
         assert read_tree(results) == {"call/x": expected_text}
+
+
+def test_mount_below_an_external_input_is_read_only(cluster, launcher, image, tmp_path, results):
+    (mount_point := tmp_path / "data/run 1").mkdir(parents=True)
+    (volume := tmp_path / "volume").mkdir()
+    (volume / "reads").write_text("original\n")
+    script = f'mount --bind {volume} "{mount_point}" && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh", *launcher]
+    command = "cd in/external/data/run*; (echo sorted > reads) || true; cat reads > $OLDPWD/out/x"
+    tasks = make_tasks({"t": command}, inputs=["external/data"], container=str(image))
+    job = cluster.write_job([{"external": {"data": str(tmp_path / "data")}}, *tasks])
+    subprocess.run([*prefix, BINARY, "run", job, "--results", results, "--local", "1"], cwd=tmp_path, check=True)
+    assert (volume / "reads").read_text() == "original\n"
+    assert read_tree(results) == {"t/x": "original\n"}
+
+
+def test_link_to_a_directory_with_an_external_input_is_refused(cluster, start_worker, image, results):
+    start_worker()
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        Path(directory, "ref").write_text("reference\n")
+        tasks = make_tasks({"t": f"ln -s {directory} out/x"}, inputs=["external/ref"], container=str(image))
+        job = cluster.write_job([{"external": {"ref": f"{directory}/ref"}}, *tasks])
+        cluster.run("run", job, "--results", results, exit_code=1)
+    assert "contains the external input" in get_exit(cluster, "t")["message"]

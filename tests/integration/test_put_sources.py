@@ -46,6 +46,23 @@ def test_write_after_the_put_fails_the_attempt(start_cluster, tmp_path, results)
         assert "/work/f has changed since the start of its `handoff put`" in get_exit(cluster, name)["message"], name
 
 
+def test_write_to_a_dirty_mapped_page_fails_the_attempt(start_cluster, tmp_path, results):
+    (tmp_path / "fill.py").write_text(
+        "import mmap, subprocess, sys\n"
+        "with open(sys.argv[1], 'w+b') as file:\n"
+        "    file.truncate(2)\n"
+        "    mapping = mmap.mmap(file.fileno(), 2)\n"
+        "mapping[0] = 97\n"
+        "subprocess.run(['handoff', 'put', 'x', 'f'], check=True)\n"
+        "mapping[1] = 98\n"
+    )
+    program = f"{sys.executable} {tmp_path}/fill.py"
+    commands = {"file": f"{program} f", "directory": f"mkdir -p f/d; {program} f/d/g"}
+    cluster, names = run_in_each_sandbox(start_cluster, results, commands, exit_code=1)
+    for name in names:
+        assert "/work/f has changed since the start of its `handoff put`" in get_exit(cluster, name)["message"], name
+
+
 def test_source_that_only_a_container_sees_is_watched(start_cluster, tmp_path, results):
     (private := tmp_path / "private").mkdir()
     (tmp_path / "map.py").write_text(

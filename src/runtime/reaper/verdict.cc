@@ -48,16 +48,20 @@ bool visit_processes(Subreaper& subreaper, const Function& function) {
 // The state at the command's exit, on which the two exemptions depend.
 class ExitSnapshot {
  public:
-  ExitSnapshot(Subreaper& subreaper, const char* output_directory) : output_directory_(output_directory) {
+  ExitSnapshot(Subreaper& subreaper, const TaskPaths& paths) : output_directory_(paths.output_directory) {
     // A process whose parent exits during the first pass can move to a list that this pass has already read.
     bool knows_open_files = true;
     for (int pass = 0; pass < 2; ++pass) {
       knows_open_files &= visit_processes(subreaper, [&](long process) {
-        if (is_being_killed(process)) killed_processes_.insert_element(static_cast<int>(read_local_id(process)));
+        if (is_being_killed(process)) {
+          killed_processes_.insert_element(static_cast<int>(read_local_id(process)));
+        } else if (!writes_to_inner_pipe(process, paths) && !is_exiting(process)) {
+          has_background_job_ = true;
+        }
         knows_open_files &= add_writable_files(process) || is_exiting(process);
       });
     }
-    if (knows_open_files) output_stamp_ = compute_tree_stamp(output_directory, writable_inodes_.get_elements());
+    if (knows_open_files) output_stamp_ = compute_tree_stamp(output_directory_, writable_inodes_.get_elements());
   }
 
   // Whether the process has died of a signal that it already had at the command's exit, as after `kill $!`.
@@ -69,7 +73,17 @@ class ExitSnapshot {
   // Whether no output was open for writing at the command's exit, and none has changed since.
   bool are_outputs_untouched() const { return output_stamp_ && output_stamp_ == compute_tree_stamp(output_directory_); }
 
+  // Whether anything but the producers of a `<(...)` was left. The last stage of any other pipeline writes to a file, a
+  // device or a log.
+  bool has_background_job() const { return has_background_job_; }
+
  private:
+  static bool writes_to_inner_pipe(long process, const TaskPaths& paths) {
+    struct stat file {};
+    return read_file_status(AT_FDCWD, format_process_path(process, "fd/1").c_str(), file) == 0 &&
+           S_ISFIFO(file.st_mode) && std::ranges::count(paths.log_inodes, file.st_ino) == 0;
+  }
+
   // Returns false if it may have missed a file. An overlay changes the device number, so only the inode number counts.
   bool add_writable_files(long process) {
     const File directory(AT_FDCWD, format_process_path(process, "fd").c_str(), O_RDONLY);
@@ -87,6 +101,7 @@ class ExitSnapshot {
   }
 
   const char* const output_directory_;
+  bool has_background_job_ = false;
   FixedSet<int, kMaxProcessCount> killed_processes_;
   FixedSet<uint64_t, kMaxOpenFileCount> writable_inodes_;
   std::optional<uint64_t> output_stamp_;  // Empty if an output may have been open for writing.
@@ -110,7 +125,7 @@ Verdict wait_for_orphans(Subreaper& subreaper, const BackgroundPolicy& policy, i
   using EventKind = Subreaper::Event::Kind;
   Verdict verdict;
   if (policy.kills_processes) return verdict;
-  const ExitSnapshot snapshot(subreaper, paths.output_directory);
+  const ExitSnapshot snapshot(subreaper, paths);
   update_process_names(subreaper, verdict);
   const uint64_t timeout_ms =
       policy.timeout_ms != 0 ? policy.timeout_ms : std::max(kMinDefaultTimeoutMs, command_run_time_us / 1000);
@@ -120,8 +135,13 @@ Verdict wait_for_orphans(Subreaper& subreaper, const BackgroundPolicy& policy, i
   int64_t listed_at_us = 0;
   for (int64_t now_us = read_monotonic_time_us();;) {
     const Subreaper::Event event = subreaper.wait_for_event();
-    if (event.kind == EventKind::kFinished)
-      return broken_pipe_verdict && !snapshot.are_outputs_untouched() ? *broken_pipe_verdict : verdict;
+    if (event.kind == EventKind::kFinished) {
+      if (!broken_pipe_verdict) return verdict;
+      if (!snapshot.are_outputs_untouched()) return *broken_pipe_verdict;
+      broken_pipe_verdict->kind = Verdict::Kind::kBackgroundPipeBroken;
+      broken_pipe_verdict->has_termination_signal = verdict.has_termination_signal;
+      return snapshot.has_background_job() ? *broken_pipe_verdict : verdict;
+    }
     if (event.kind == EventKind::kCancelled) return {.kind = Verdict::Kind::kCancelled};
     // A subshell reports the signal that has ended its last program as an exit code.
     const int signal_number = get_shell_exit_code(event.wait_status) - kSignalExitCodeBase;

@@ -17,11 +17,19 @@ struct BackgroundPolicy {
 };
 
 struct Verdict {
-  enum class Kind : uint8_t { kSucceeded, kProcessFailed, kTimedOut, kCancelled };
+  enum class Kind : uint8_t {
+    kSucceeded,
+    kProcessFailed,
+    kTimedOut,
+    kCancelled,
+    // A process has died of SIGPIPE beside a background job, and the files of out/ are untouched. That is a failure if
+    // the attempt delivers anything else: a put, its logs, or the absence of an optional output.
+    kBackgroundPipeBroken,
+  };
 
   Kind kind = Kind::kSucceeded;
   bool has_termination_signal = false;  // SIGTERM, SIGINT or SIGHUP has reached a process, for whatever reason.
-  int process = 0;                      // With kProcessFailed: its local id and its wait status.
+  int process = 0;                      // Of a process that has failed: its local id and its wait status.
   int wait_status = 0;
   ProcessNames process_names;  // The processes at the last inspection.
 };
@@ -57,7 +65,8 @@ class Subreaper {
 
 struct TaskPaths {
   const char* output_directory = nullptr;
-  const char* background_list = nullptr;  // Receives the ProcessNames once a second, for `handoff status`.
+  const char* background_list = nullptr;    // Receives the ProcessNames once a second, for `handoff status`.
+  std::array<uint64_t, 2> log_inodes = {};  // Of the command's stdout and stderr, which a wrapper may make pipes.
 };
 
 // To be called right after a command has exited with code 0 and has left processes. Returns once they have ended or the

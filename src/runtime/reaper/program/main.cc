@@ -80,6 +80,13 @@ void close_inherited_descriptors(const File& fifo) {
   }
 }
 
+// Returns 0 for a closed descriptor.
+uint64_t read_inode(long descriptor) {
+  struct stat status {};
+  read_file_status(descriptor, "", status, AT_EMPTY_PATH);
+  return status.st_ino;
+}
+
 // Behaves like execvp(3), and returns its errno.
 int execute_command(const char** arguments, const Environment& environment) {
   const std::string_view program = arguments[0];
@@ -218,9 +225,10 @@ void run_reaper(const char* const* arguments, const char* const* variables) {
   const int64_t start_us = read_monotonic_time_us();
   report.command_wait_status = children.run_command(request.arguments, environment, report.exec_error);
   if (report.command_wait_status == 0 && Children::has_orphans()) {
+    const TaskPaths paths = {
+        join_text({directory, "/out"}), join_text({directory, "/.handoff/background"}), {read_inode(1), read_inode(2)}};
     close_inherited_descriptors(fifo);
-    report.verdict = wait_for_orphans(children, request.policy, read_monotonic_time_us() - start_us,
-                                      {join_text({directory, "/out"}), join_text({directory, "/.handoff/background"})});
+    report.verdict = wait_for_orphans(children, request.policy, read_monotonic_time_us() - start_us, paths);
   }
   Children::kill_orphans();
 
