@@ -33,7 +33,8 @@ def run_wdl(directory, *arguments, exit_code=0, environment=os.environ, launcher
         text=True,
         timeout=TIMEOUT_SECONDS,
     )
-    assert process.returncode == exit_code and "Traceback" not in process.stderr, process.stderr
+    exit_codes = exit_code if isinstance(exit_code, tuple) else (exit_code,)
+    assert process.returncode in exit_codes and "Traceback" not in process.stderr, process.stderr
     return process
 
 

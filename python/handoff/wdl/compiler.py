@@ -5,6 +5,7 @@ A section whose expression depends on a call gets a split task, whose gates skip
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -22,7 +23,8 @@ from handoff.wdl.folding import (
 )
 from handoff.wdl.library import Library
 from handoff.wdl.messages import COMPLETION_OUTPUT
-from handoff.wdl.plan import Call, Context, DeclaredFiles, Plan, Split
+from handoff.wdl.plan import Call, Context, DeclaredFiles, Plan, Prerequisite, Split, count_shard_levels
+from handoff.wdl.prerequisites import Prerequisites, find_prerequisites, join_prerequisites, list_outputs
 from handoff.wdl.runtime import Requirements, compute_requirements
 from handoff.wdl.sources import list_term_sources
 from handoff.wdl.storage import SourceFiles
@@ -39,6 +41,7 @@ from handoff.wdl.terms import (
     contains_files,
     list_identifiers,
     list_paths,
+    walk_expression,
 )
 from handoff.wdl.values import select_float_format
 
@@ -54,6 +57,7 @@ class _Compilation:
     uses_containers: bool
     owners_by_body: dict[int, dict[str, Any]] = field(default_factory=dict)
     fixed_requirements: dict[int, Requirements] = field(default_factory=dict)
+    used_names: dict[int, set[str]] = field(default_factory=dict)
 
 
 def _name_section(node: Any) -> str:
@@ -83,6 +87,8 @@ class _Scope:
         self._children: dict[int, list[_Scope]] = {}
         self._output_terms: dict[str, Term] = {}
         self._item_splits: dict[str, Split] = {}
+        self._prerequisites: dict[tuple[str, bool], Prerequisites] = {}
+        self._item_prerequisites: dict[int, Prerequisites] = {}
         self._is_prefix = True  # For a shard: whether it keeps its index if others of its scatter are skipped.
         self._folder = ExpressionFolder(compilation.plan.library, self, context.gates)
 
@@ -93,6 +99,11 @@ class _Scope:
             elif any(list_named_nodes(node)):
                 for child in self._expand_node(node):
                     child.compile_body()
+        for output in getattr(self._node, "outputs", None) or ():
+            self._folder.check_declaration(self.resolve_output(output.name), output)
+        if self._folder.checks:
+            name = "declarations" if self._parent is None else _name_section(self._node)
+            self._add_split(f"check-{name}", self._node, ArrayTerm(self._folder.checks), set())
 
     def get_name(self) -> str:
         return self._context.task_name
@@ -131,6 +142,67 @@ class _Scope:
         split = owner._item_splits[identifier.name]
         split.item_indexes.add(index)
         return _make_item(split, index, identifier.type)
+
+    def count_owner_levels(self, name: str) -> int:
+        return count_shard_levels(self._find_owner(name)._context.shard_suffix)
+
+    def find_name_prerequisites(self, name: str, is_itemwise: bool) -> Prerequisites:
+        scope = self._find_owner(name)
+        # All outputs of a call have the same prerequisites, so they share one barrier.
+        key = (name if is_itemwise else name.partition(".")[0], is_itemwise)
+        if key not in scope._prerequisites:
+            scope._prerequisites[key] = scope._compile_prerequisites(name, is_itemwise)
+        return scope._prerequisites[key]
+
+    def find_item_prerequisites(self, subscript: Expr.Apply) -> Prerequisites:
+        if id(subscript) not in self._item_prerequisites:
+            name = f"item-{len(self._item_prerequisites)}-{_name_section(self._node)}"
+            self._item_prerequisites[id(subscript)] = ()
+            # The subscript may be in a branch that is not evaluated.
+            with suppress(WorkflowError):
+                outputs = list_outputs(self._folder.fold_optional_expression(subscript), self._context.gates)
+                self._item_prerequisites[id(subscript)] = self._make_prerequisites(name, self._node, outputs)
+        return self._item_prerequisites[id(subscript)]
+
+    def _make_prerequisites(self, name: str, node: Any, outputs: Iterable[Guarded]) -> Prerequisites:
+        prerequisite = Prerequisite(self._make_task_context(f"wait-{name}"), node, outputs)
+        return (prerequisite,) if prerequisite.outputs else ()
+
+    def _compile_prerequisites(self, name: str, is_itemwise: bool) -> Prerequisites:
+        head, gates = name.partition(".")[0], self._context.gates
+        node = self._owners.get(head)
+        if isinstance(node, Tree.Decl):
+            # The context has the prerequisites of a subworkflow's arguments.
+            argument = self._inputs.get(name)
+            has_argument = argument is not None and is_defined(argument)
+            return () if node.expr is None or has_argument else find_prerequisites(node.expr, self, is_itemwise)
+        if is_itemwise:
+            term = self.resolve_name(name)
+            has_items = isinstance(strip_coercions(term), ArrayTerm | Gathered | CallOutput)
+            return () if has_items else self.find_name_prerequisites(name, False)
+        if node is None:
+            return self._make_prerequisites(
+                _name_section(self._node), self._node, list_outputs(self._terms[name], gates)
+            )
+        barrier_name, children = f"{head}-{self._count_ancestors()}", self._expand_node(node)
+        if isinstance(node, Tree.Call):
+            own = self._make_prerequisites(barrier_name, node, list_outputs(self._resolve_completion(head), gates))
+            if not children:
+                return own
+            # All calls of a subworkflow may be skipped.
+            inputs = [] if own else [find_prerequisites(expression, self) for expression in node.inputs.values()]
+            return join_prerequisites([own, *inputs])
+        inherited = join_prerequisites(child.find_name_prerequisites(name, False) for child in children)
+        if name == head or not children:
+            inherited += find_prerequisites(node.expr, self)
+        outer, outputs = [], list[Guarded]()
+        for prerequisite in inherited:
+            context = prerequisite.context
+            if len(context.gates) <= len(gates) and len(context.shard_suffix) <= len(self._context.shard_suffix):
+                outer.append(prerequisite)
+            else:
+                outputs += prerequisite.outputs.values()
+        return (*outer, *self._make_prerequisites(barrier_name, node, outputs))
 
     def _count_ancestors(self) -> int:
         return 0 if self._parent is None else 1 + self._parent._count_ancestors()
@@ -189,45 +261,82 @@ class _Scope:
         prefix = f"{call.name}."
         inputs = {name.removeprefix(prefix): term for name, term in self._inputs.items() if name.startswith(prefix)}
         inputs |= {name: self._folder.fold_expression(expression) for name, expression in call.inputs.items()}
-        qualified_name, shard_suffix, gates, prerequisites, shard_count = self._context
-        prerequisites += tuple(map(self._resolve_completion, call.after))
-        context = Context(f"{qualified_name}.{call.name}", shard_suffix, gates, prerequisites, shard_count)
+        context = self._context._replace(qualified_name=f"{self._context.qualified_name}.{call.name}")
+        for name in call.after:
+            context = _add_prerequisites(context, self.find_name_prerequisites(f"{name}.{COMPLETION_OUTPUT}", False))
+        for name, expression in call.inputs.items():
+            if isinstance(call.callee, Tree.Workflow) and name in self._list_used_names(call.callee):
+                context = self._add_array_prerequisites(context, expression, inputs[name])
+            else:
+                context = _add_prerequisites(context, find_prerequisites(expression, self))
         scope = _Scope(self._compilation, context, call.callee, inputs, None)
         if isinstance(call.callee, Tree.Workflow):
             return [scope]
         scope.add_call(call)
         return []
 
+    def _list_used_names(self, workflow: Tree.Workflow) -> set[str]:
+        """An input that is not among them only orders the subworkflow."""
+        used_names = self._compilation.used_names
+        if id(workflow) not in used_names:
+            used_names[id(workflow)] = {node.name for node in walk_expression(workflow) if isinstance(node, Expr.Ident)}
+        return used_names[id(workflow)]
+
+    def _add_array_prerequisites(self, context: Context, expression: Expr.Base, term: Term) -> Context:
+        """For an array whose items may each go to a shard of their own."""
+        prerequisites = find_prerequisites(expression, self)
+        is_array = isinstance(expression.type, Type.Array)
+        if not prerequisites or not is_array or not isinstance(strip_coercions(term), Constant | ArrayTerm | Gathered):
+            return _add_prerequisites(context, prerequisites)
+        context = context._replace(array_prerequisites=context.array_prerequisites + prerequisites)
+        return _add_prerequisites(context, find_prerequisites(expression, self, is_itemwise=True))
+
+    def _make_task_context(self, name: str) -> Context:
+        return Context(f"{self._context.qualified_name}.{name}", self._context.shard_suffix, self._context.gates)
+
+    def _add_section_split(self, section: Any, term: Term, indexes: set[int], max_length: int | None = None) -> Split:
+        prerequisites = find_prerequisites(section.expr, self)
+        split = self._add_split(_name_section(section), section, term, indexes, max_length)
+        split.context = _add_prerequisites(split.context, prerequisites)
+        return split
+
     def _add_split(self, name: str, node: Any, term: Term, indexes: set[int], max_length: int | None = None) -> Split:
-        context = Context(f"{self._context.qualified_name}.{name}", self._context.shard_suffix, self._context.gates)
+        context = self._make_task_context(name)
         array = strip_coercions(term)
         array_output = array.file_output if isinstance(array, CallOutput) and not array.output_name.isdigit() else None
         self._compilation.plan.splits.append(split := Split(context, node, term, indexes, max_length, array_output))
         return split
 
     def _make_child(
-        self, section: Tree.WorkflowSection, shard_suffix: str, gates: tuple[Gate, ...], width: int = 1
+        self, section: Tree.WorkflowSection, context: Context, shard_suffix: str, gates: tuple[Gate, ...]
     ) -> _Scope:
-        name, own_suffix, own_gates, prerequisites, shard_count = self._context
-        context = Context(name, own_suffix + shard_suffix, own_gates + gates, prerequisites, shard_count * width)
+        context = context._replace(shard_suffix=context.shard_suffix + shard_suffix, gates=context.gates + gates)
         return _Scope(self._compilation, context, section, self._inputs, self)
 
     def _expand_conditional(self, section: Tree.Conditional) -> list[_Scope]:
         term = self._folder.coerce_term(self._folder.fold_expression(section.expr), Type.Boolean(), section.expr)
         if isinstance(term, Constant):
-            return [self._make_child(section, "", ())] if term.value.value else []
-        split = self._add_split(_name_section(section), section, term, {0})
-        return [self._make_child(section, "", (Gate(split.context.task_name, 0),))]
+            context = _add_prerequisites(self._context, find_prerequisites(section.expr, self))
+            return [self._make_child(section, context, "", ())] if term.value.value else []
+        split = self._add_section_split(section, term, {0})
+        return [self._make_child(section, self._context, "", (Gate(split.context.task_name, 0),))]
 
     def _expand_scatter(self, section: Tree.Scatter) -> list[_Scope]:
         term = self._folder.fold_expression(section.expr)
         if isinstance(term, Constant) and not isinstance(term.value, Value.Array):
-            raise make_error(section, f"cannot scatter over value={term.value}")
-        array = get_possible_items(term) or self._split_scatter(section, term)
+            term = self._folder.report_failure(section, f"cannot scatter over value={term.value}")
+        known_array = get_possible_items(term)
+        array = known_array or self._split_scatter(section, term)
+        context = self._context._replace(shard_count=self._context.shard_count * len(array.items))
+        if known_array:
+            context = self._add_array_prerequisites(context, section.expr, term)
         children = []
         for index, (gates, item) in enumerate(array.items):
-            children.append(child := self._make_child(section, f"/shard-{index}", gates, len(array.items)))
+            children.append(child := self._make_child(section, context, f"/shard-{index}", gates))
             child._terms[section.variable], child._is_prefix = item, array.is_prefix
+            if known_array and not isinstance(item, Constant):
+                own_item = child.find_name_prerequisites(section.variable, False)
+                child._context = _add_prerequisites(child._context, own_item)
         return children
 
     def _split_scatter(self, section: Tree.Scatter, term: Term) -> Gathered:
@@ -238,7 +347,7 @@ class _Scope:
                 f"with --max-scatter={len(indexes)}, this scatter and those around it have shard_count={shard_count}, "
                 f"and a job has at most {_MAX_TASK_COUNT} tasks",
             )
-        split = self._add_split(_name_section(section), section, term, set(indexes), len(indexes))
+        split = self._add_section_split(section, term, set(indexes), len(indexes))
         items = [_make_item(split, index, section.expr.type) for index in indexes]
         if isinstance(inner_term := strip_coercions(term), Deferred) and is_function_call(
             inner_term.expression, "range"
@@ -310,6 +419,10 @@ class _Scope:
         if not overrides and not self._terms and not requirements.failures:
             compilation.fixed_requirements[id(task)] = requirements
         return requirements
+
+
+def _add_prerequisites(context: Context, prerequisites: Prerequisites) -> Context:
+    return context._replace(prerequisites=context.prerequisites + prerequisites) if prerequisites else context
 
 
 def _is_none(term: Term) -> bool:

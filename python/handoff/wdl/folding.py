@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import copy
 import operator
-from typing import Protocol
+from typing import Any, Protocol
 
 from WDL import Error, Expr, Tree, Type, Value
 
@@ -31,12 +32,13 @@ from handoff.wdl.terms import (
     writes_file,
 )
 
-_STRUCTURAL_FUNCTIONS = ("range", "length", "flatten", "transpose", "zip", "cross", "select_all", "select_first")
+STRUCTURAL_FUNCTIONS = ("range", "length", "flatten", "transpose", "zip", "cross", "select_all", "select_first")
 _SCALAR_CLASSES: dict[type, type] = {
     getattr(Type, name): getattr(Value, name) for name in ("Boolean", "Int", "Float", "String", "File")
 }
-# By the id of an expression, which its document keeps alive.
+# These are by the id of an expression, which its document keeps alive.
 _LAST_EVALUATIONS: dict[int, tuple[tuple[Term, ...], Term]] = {}
+_HOISTED_LENGTHS: dict[int, tuple[Expr.Base, dict[str, Expr.Base]]] = {}
 
 
 class Namespace(Protocol):
@@ -66,9 +68,15 @@ def get_items(term: Term) -> list[Term] | None:
     return term.items if isinstance(term, ArrayTerm) else None
 
 
+def _strip_length_check(term: Term) -> Term:
+    """Removes the coercion of a gather to a nonempty array, which is also one of ExpressionFolder.checks."""
+    is_check = isinstance(term, Coercion) and isinstance(term.term, Gathered) and isinstance(term.wdl_type, Type.Array)
+    return term.term if isinstance(term, Coercion) and is_check else term
+
+
 def get_possible_items(term: Term) -> Gathered | None:
     """Like get_items, but also for an array whose items have gates."""
-    if isinstance(term, Gathered):
+    if isinstance(term := _strip_length_check(term), Gathered):
         return term
     items = get_items(term)
     return None if items is None else Gathered([Guarded((), item) for item in items], is_prefix=True)
@@ -82,11 +90,46 @@ def is_function_call(expression: Expr.Base, name: str) -> bool:
     return isinstance(expression, Expr.Apply) and expression.function_name == name
 
 
+def _copy_without_lengths(node: Any, lengths: dict[str, Expr.Base]) -> Any:
+    """Replaces each length() of an identifier with an identifier of its own, and adds that to `lengths`."""
+    if isinstance(node, list | tuple):
+        return type(node)(_copy_without_lengths(item, lengths) for item in node)
+    if isinstance(node, dict):
+        return {key: _copy_without_lengths(item, lengths) for key, item in node.items()}
+    if not isinstance(node, Expr.Base) or not list_identifiers(node):
+        return node
+    if isinstance(node, Expr.Apply) and node.function_name == "length":
+        argument = node.arguments[0]
+        if isinstance(argument, Expr.Get) and not argument.member and not argument.type.optional:
+            identifier = Expr.Ident(node.pos, str(node))
+            identifier._type, lengths[identifier.name] = node.type, node
+            return identifier
+    node_copy = copy.copy(node)
+    for name in vars(node).keys() - {"pos", "parent", "referee"}:
+        vars(node_copy)[name] = _copy_without_lengths(vars(node)[name], lengths)
+    return node_copy
+
+
 class ExpressionFolder:
-    """Folds the expressions of a scope that is reached only if `gates` are open. An error is then deferred."""
+    """Folds the expressions of a scope that is reached only if `gates` are open. An error is then deferred.
+
+    A task must evaluate `checks` if the scope is reached, because no other may read the terms that fail.
+    """
 
     def __init__(self, library: Library, namespace: Namespace, gates: tuple[Gate, ...]) -> None:
         self._library, self._namespace, self._gates = library, namespace, gates
+        self.checks: list[Term] = []
+
+    def fold_optional_expression(self, expression: Expr.Base) -> Term:
+        """For an expression that may never be evaluated. It adds no `checks`."""
+        return ExpressionFolder(self._library, self._namespace, self._gates).fold_expression(expression)
+
+    def report_failure(self, node: Error.SourceNode, message: str) -> Failure:
+        """Raises if the scope has no gates."""
+        if not self._gates:
+            raise make_error(node, message)
+        self.checks.append(failure := Failure(message))
+        return failure
 
     def fold_expression(self, expression: Expr.Base) -> Term:
         if isinstance(expression, Expr.Get) and not expression.member:
@@ -104,7 +147,7 @@ class ExpressionFolder:
             return self._fold_structure(expression) or Deferred(expression, bindings, self._namespace.get_name())
         if all(isinstance(binding, Constant) for binding in bindings.values()):
             return self._evaluate_expression(expression, bindings)
-        return self._fold_structure(expression) or Deferred(expression, bindings)
+        return self._fold_structure(expression) or self._fold_lengths(expression, bindings)
 
     def check_declaration(self, term: Term, node: Error.SourceNode) -> None:
         """Reports the error of an expression that only its write_* function has kept from being folded."""
@@ -125,10 +168,14 @@ class ExpressionFolder:
             return term
         if isinstance(term, ArrayTerm) and isinstance(wdl_type, Type.Array):
             return ArrayTerm([self.coerce_term(item, wdl_type.item_type, node) for item in term.items])
-        if isinstance(term, Gathered) and isinstance(wdl_type, Type.Array):
-            return Gathered(
-                [self._coerce_guarded(item, wdl_type.item_type, node) for item in term.items], term.is_prefix
-            )
+        if isinstance(gather := _strip_length_check(term), Gathered) and isinstance(wdl_type, Type.Array):
+            items = [self._coerce_guarded(item, wdl_type.item_type, node) for item in gather.items]
+            is_nonempty = wdl_type.nonempty or gather is not term
+            if not is_nonempty or not all(item.gates for item in items):
+                return Gathered(items, gather.is_prefix)
+            gates = Gathered([Guarded(item.gates, Constant(Value.Null())) for item in items], gather.is_prefix)
+            self.checks += [Coercion(Type.Array(Type.Any(), nonempty=True), gates)] if gather is term else []
+            return Coercion(Type.Array(wdl_type.item_type, nonempty=True), Gathered(items, gather.is_prefix))
         if isinstance(term, Guarded) and wdl_type.optional:
             return self._coerce_guarded(term, wdl_type, node)
         if isinstance(term, PairTerm) and isinstance(wdl_type, Type.Pair):
@@ -140,12 +187,15 @@ class ExpressionFolder:
         """Returns a term for `argument`, or for `default` if that is None."""
         if is_defined(argument):
             return argument
-        default_term = self.fold_expression(default)
-        return default_term if isinstance(argument, Constant) else Defaulted(argument, default_term)
+        if isinstance(argument, Constant):
+            return self.fold_expression(default)
+        return Defaulted(argument, self.fold_optional_expression(default))
 
     def _coerce_guarded(self, item: Guarded, wdl_type: Type.Base, node: Error.SourceNode) -> Guarded:
         folder = ExpressionFolder(self._library, self._namespace, self._gates + item.gates)
-        return Guarded(item.gates, folder.coerce_term(item.term, wdl_type, node))
+        term = folder.coerce_term(item.term, wdl_type, node)
+        self.checks += [Guarded(item.gates, check) for check in folder.checks]
+        return Guarded(item.gates, term)
 
     def _evaluate_expression(self, expression: Expr.Base, bindings: dict[str, Term]) -> Term:
         """In a scatter, most expressions have the same operands as in the shard before."""
@@ -161,10 +211,21 @@ class ExpressionFolder:
             return Constant(evaluate_term(term, self._library, NoOutputs()))
         except EVALUATION_ERRORS as error:
             subject = f"an input of call {node.name}" if isinstance(node, Tree.Call) else node
-            message = f"cannot evaluate {subject}: {describe_error(error)}"
-            if self._gates:
-                return Failure(message)
-            raise make_error(node, message) from error
+            return self.report_failure(node, f"cannot evaluate {subject}: {describe_error(error)}")
+
+    def _fold_lengths(self, expression: Expr.Base, bindings: dict[str, Term]) -> Term:
+        """Folds the length() calls within `expression`, so that `length(a.out) - 1` does not read each shard of `a`."""
+        if id(expression) not in _HOISTED_LENGTHS:
+            lengths: dict[str, Expr.Base] = {}
+            _HOISTED_LENGTHS[id(expression)] = (_copy_without_lengths(expression, lengths), lengths)
+        new_expression, lengths = _HOISTED_LENGTHS[id(expression)]
+        if not lengths or isinstance(new_expression, Expr.Ident):
+            return Deferred(expression, bindings)
+        bindings = bindings | {name: self.fold_expression(length) for name, length in lengths.items()}
+        bindings = {node.name: bindings[node.name] for node in list_identifiers(new_expression)}
+        if all(isinstance(binding, Constant) for binding in bindings.values()):
+            return self._evaluate_expression(new_expression, bindings)
+        return Deferred(new_expression, bindings)
 
     def _fold_array_access(self, expression: Expr.Apply) -> Term | None:
         """Folds a subscript or length() in constant time, so that a shard depends on its own item alone."""
@@ -172,7 +233,7 @@ class ExpressionFolder:
             expression.arguments[0].type, Type.Array
         ):
             return None
-        array = self.fold_expression(expression.arguments[0])
+        array = _strip_length_check(self.fold_expression(expression.arguments[0]))
         if isinstance(array, ArrayTerm | Gathered):
             length = len(array.items)
         else:
@@ -187,7 +248,7 @@ class ExpressionFolder:
             return Constant(array.value.value[index]) if isinstance(array, Constant) and 0 <= index < length else None
         if isinstance(array, ArrayTerm) or (isinstance(array, Gathered) and array.is_prefix):
             if index >= length:
-                return Failure(f"cannot evaluate {expression}: index={index} is out of bounds") if self._gates else None
+                return self.report_failure(expression, f"cannot evaluate {expression}: index={index} is out of bounds")
             if isinstance(array, ArrayTerm):
                 return array.items[index]
             item: Guarded | None = array.items[index]
@@ -212,10 +273,10 @@ class ExpressionFolder:
             condition = self.fold_expression(expression.condition)
             if isinstance(condition, Constant):
                 return self.fold_expression(expression.consequent if condition.value.value else expression.alternative)
-        if isinstance(expression, Expr.Apply) and expression.function_name in _STRUCTURAL_FUNCTIONS:
+        if isinstance(expression, Expr.Apply) and expression.function_name in STRUCTURAL_FUNCTIONS:
             if expression.function_name == "range":
                 return self._fold_range(expression.arguments[0])
-            arguments = [self.fold_expression(argument) for argument in expression.arguments]
+            arguments = [_strip_length_check(self.fold_expression(argument)) for argument in expression.arguments]
             return _fold_array_function(expression.function_name, arguments)
         return None
 
@@ -224,7 +285,7 @@ class ExpressionFolder:
         if isinstance(length, Constant) and isinstance(length.value, Value.Int) and length.value.value >= 0:
             return make_array([Constant(Value.Int(index)) for index in range(length.value.value)])
         if isinstance(argument, Expr.Apply) and argument.function_name == "length":
-            array = self.fold_expression(argument.arguments[0])
+            array = _strip_length_check(self.fold_expression(argument.arguments[0]))
             if isinstance(array, Gathered) and array.is_prefix:
                 items = [Guarded(item.gates, Constant(Value.Int(index))) for index, item in enumerate(array.items)]
                 return Gathered(items, is_prefix=True)

@@ -35,6 +35,7 @@ from handoff.wdl.messages import (
 )
 from handoff.wdl.paths import make_absolute
 from handoff.wdl.plan import Call, Context, Plan, Split
+from handoff.wdl.prerequisites import PrerequisiteResolver
 from handoff.wdl.storage import check_source
 from handoff.wdl.terms import CallOutput, Guarded, Term, WorkflowError, contains_files, list_identifiers
 
@@ -138,6 +139,7 @@ class _JobBuilder:
         self._file_inputs: dict[str, str] = {}
         self._source_inputs: dict[str, str] = {}
         self._templates: dict[tuple[int, bool], _TaskTemplate] = {}
+        self._resolver = PrerequisiteResolver()
         self._note_reads(self._delivered)
 
     def find_call_dependencies(self, call: Call) -> Dependencies:
@@ -190,7 +192,7 @@ class _JobBuilder:
                 file_outputs,
                 list(call.declared_files.source_paths),
             ),
-            [*context.prerequisites, *requirements.failures],
+            [*self._resolver.list_terms(context, dependencies), *requirements.failures],
             dependencies,
             image=requirements.image if self._resolves_images else None,
             outputs=[RECORD_OUTPUT, *whole_types],
@@ -211,13 +213,19 @@ class _JobBuilder:
             split.context,
             split.node,
             SplitAction(split.term, [] if split.max_length else indexes, split.max_length, records_sizes, stores_files),
-            [],
+            self._resolver.list_terms(split.context, dependencies),
             dependencies,
             outputs=[RECORD_OUTPUT],
             optional_outputs=item_outputs,
             results=self._list_results(split.context, item_outputs),
             retries=0,
         )
+
+    def add_barriers(self) -> None:
+        """Must follow the calls and the splits. The barriers become splits of the plan."""
+        for split in self._resolver.barriers.values():
+            self._plan.splits.append(split)
+            self.add_split(split, self.find_split_dependencies(split))
 
     def add_outputs_task(self, results_url: str) -> None:
         """It follows every other task, so that a workflow that fails writes no outputs."""
@@ -353,6 +361,7 @@ def build_job(
         builder.add_call(call, dependencies)
     for split, dependencies in zip(plan.splits, reversed(split_dependencies), strict=True):
         builder.add_split(split, dependencies)
+    builder.add_barriers()
     if results_url:
         builder.add_outputs_task(results_url)
     return builder.job

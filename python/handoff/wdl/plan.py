@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
@@ -9,22 +10,43 @@ from typing import NamedTuple
 from WDL import Tree
 
 from handoff.wdl.library import Library
-from handoff.wdl.messages import get_item_output
+from handoff.wdl.messages import get_item_output, get_record_name
 from handoff.wdl.runtime import Requirements
 from handoff.wdl.storage import SourceFiles
-from handoff.wdl.terms import Gate, Term
+from handoff.wdl.terms import CallOutput, Gate, Guarded, Term
+
+
+def count_shard_levels(name: str) -> int:
+    return name.count("/shard-")
+
+
+class Prerequisite:
+    """Tasks that must have finished or been skipped. `context` is that of a barrier task for them, if one is needed.
+
+    `outputs` has one of each task, with all its gates, by the name of its record.
+    """
+
+    def __init__(self, context: Context, node: Tree.WorkflowNode, outputs: Iterable[Guarded]) -> None:
+        self.context, self.node = context, node
+        self.outputs = {
+            f"{output.term.task_name}/{get_record_name(output.term.output_name)}": output
+            for output in outputs
+            if isinstance(output.term, CallOutput)
+        }
 
 
 class Context(NamedTuple):
     """The position of a scope in the unrolled workflow. Its tasks are skipped unless all `gates` are open.
 
-    `shard_count` is the product of the widths of the scatters around it.
+    `shard_count` is the product of the widths of the scatters around it. `array_prerequisites` apply only to a call
+    that takes no item of another scatter.
     """
 
     qualified_name: str
     shard_suffix: str = ""
     gates: tuple[Gate, ...] = ()
-    prerequisites: tuple[Term, ...] = ()
+    prerequisites: tuple[Prerequisite, ...] = ()
+    array_prerequisites: tuple[Prerequisite, ...] = ()
     shard_count: int = 1
 
     @property
