@@ -69,6 +69,9 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.containers);
   function(data.skip_condition_offsets);
   function(data.skip_conditions);
+  if (version == 5) return;
+  function(data.expected_environment);
+  function(data.variable_choices);
 }
 
 // Returns the stored size of an element. An earlier version has a prefix of the fields.

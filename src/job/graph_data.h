@@ -201,6 +201,10 @@ struct GraphData {
   // A skip condition has the objects of one entry of `inputs`, each of which may be absent. See skip_conditions.h.
   std::vector<uint32_t> skip_condition_offsets;  // Empty, or one row per task.
   std::vector<ObjectIndex> skip_conditions;
+  // Version 5 of the stored format ends here.
+  // EnvironmentDigests::format_text of what the workers must have for the kept results to be current. Empty: anything.
+  std::string expected_environment;
+  std::string variable_choices;  // From format_choices. The ignored variables may differ from `expected_environment`.
 
   StringId append_string(std::string_view text) {
     string_bytes.append(text);
@@ -267,7 +271,7 @@ struct ResourceCount {
 std::vector<uint64_t> decode_retry_memory(std::string_view list);
 std::vector<ResourceCount> decode_resources(std::string_view list);
 
-inline constexpr uint32_t kGraphVersion = 5;
+inline constexpr uint32_t kGraphVersion = 6;
 
 // An earlier `version` leaves out the later arrays and fields. Versions 1 and 2 cannot be encoded.
 std::string encode_graph(const GraphData& data, uint32_t version = kGraphVersion);
