@@ -11,8 +11,8 @@
 
 #include "base/clock.h"
 #include "base/status.h"
-#include "client/variable_choices.h"
 #include "net/access_file.h"
+#include "protocol/variable_choices.h"
 
 namespace handoff {
 

@@ -244,7 +244,8 @@ absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common
   HANDOFF_ASSIGN_OR_RETURN(options.held_job, fetch_job_records(*client, status));
   const bool needs_worker = !prepared.manifest->environments.empty() || options.held_job->environment.is_known();
   if (needs_worker) {
-    HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
+    HANDOFF_ASSIGN_OR_RETURN(WorkerEnvironment environment, fetch_environment(common, arguments));
+    options.environment = std::move(environment.digests);
   }
   JobComparison comparison{.lacks_worker = needs_worker && !options.environment.is_known()};
   if (!job.graph->get_data().external_records.empty()) {

@@ -10,6 +10,7 @@
 #include "client/external_checks.h"
 #include "client/held_job.h"
 #include "client/result_claim.h"
+#include "job/resumed_graph.h"
 
 namespace handoff {
 namespace {
@@ -51,6 +52,19 @@ void print_resume_plan(const ResumedJob& resumed, const ResultStore& store) {
   }
 }
 
+// If the plan of `resumed` has assumed an environment, says so, and with `expects_worker` makes the job wait for a
+// worker that confirms it.
+absl::Status require_assumed_environment(bool expects_worker, ResumedJob* resumed) {
+  if (!resumed->assumed_environment.is_known()) return absl::OkStatus();
+  print_notice(fmt::format("no worker is connected, so the environment of the latest results is assumed{}",
+                           expects_worker ? "; the job fails before any task if its workers have another" : ""));
+  if (!expects_worker) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(resumed->job.graph,
+                           add_expected_environment(*resumed->job.graph, resumed->assumed_environment.format_text(),
+                                                    format_choices(resumed->choices)));
+  return absl::OkStatus();
+}
+
 // Returns kUnavailable for any failure to ask the scheduler.
 absl::StatusOr<std::optional<HeldJob>> fetch_held_job(const CommonArguments& common, const JobArguments& arguments,
                                                       const JobGraph& graph, const ResultStore& store,
@@ -85,20 +99,28 @@ absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& comm
   return jobs.ok() ? jobs : absl::UnavailableError(jobs.status().message());
 }
 
-absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& common, const JobArguments& arguments) {
+absl::StatusOr<WorkerEnvironment> fetch_environment(const CommonArguments& common, const JobArguments& arguments,
+                                                    bool waits_for_pool) {
   // Covers a worker that was started just before this command.
   constexpr TimeUs kFirstWorkerTimeoutUs = 3 * kSecond;
-  if (arguments.local_worker_count > 0) return EnvironmentDigests::hash_own_environment();
+  if (arguments.local_worker_count > 0) return WorkerEnvironment{EnvironmentDigests::hash_own_environment()};
   HANDOFF_ASSIGN_OR_RETURN(const auto client,
                            connect_to_scheduler(common, arguments.is_dry_run ? 0 : kFirstConnectDurationUs));
   pb::ClientRequest request;
-  request.mutable_environment();
-  const TimeUs deadline_us = get_time_us() + (arguments.is_dry_run ? 0 : kFirstWorkerTimeoutUs);
-  while (true) {
+  request.mutable_environment()->set_requests_worker(waits_for_pool);
+  TimeUs deadline_us = get_time_us() + (arguments.is_dry_run ? 0 : kFirstWorkerTimeoutUs);
+  for (bool has_printed_notice = false;;) {
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply,
                              arguments.is_dry_run ? client->call(request) : client->call_until_answered(request));
+    if (reply.environment().empty() && waits_for_pool && reply.has_pool()) {
+      // Covers the reconnect of the pool to a restarted scheduler.
+      constexpr TimeUs kPoolTimeoutUs = 30 * kSecond;
+      deadline_us = get_time_us() + kPoolTimeoutUs;
+      if (!std::exchange(has_printed_notice, true))
+        print_notice("waiting for a pool to start a worker, whose environment decides which outputs are kept");
+    }
     if (!reply.environment().empty() || get_time_us() >= deadline_us)
-      return EnvironmentDigests::parse_text(reply.environment());
+      return WorkerEnvironment{EnvironmentDigests::parse_text(reply.environment()), reply.has_pool()};
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
 }
@@ -116,10 +138,17 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   if (absl::IsAlreadyExists(held_job.status()))
     print_notice(fmt::format("the resume would be refused: {}", get_message(held_job.status())));
   options.held_job = held_job.value_or(std::nullopt);
+  // These two cannot be planned on an assumption: a takeover discards outputs, and --rerun-env expects a change.
+  const bool has_rerun_choice =
+      !list_chosen_variables(merge_choices(options.choices, manifest->choices), VariableChoice::kRerun).empty();
+  const bool needs_worker = has_rerun_choice || (options.held_job && options.held_job->environment.is_known());
+  WorkerEnvironment environment;
   if (!manifest->environments.empty() || options.held_job) {
-    const absl::StatusOr<EnvironmentDigests> environment = fetch_environment(common, arguments);
-    if (!environment.ok() && !arguments.is_dry_run) return absl::UnavailableError(environment.status().message());
-    options.environment = environment.value_or(EnvironmentDigests());
+    const absl::StatusOr<WorkerEnvironment> fetched =
+        fetch_environment(common, arguments, /*waits_for_pool=*/needs_worker && !arguments.is_dry_run);
+    if (!fetched.ok() && !arguments.is_dry_run) return absl::UnavailableError(fetched.status().message());
+    environment = fetched.value_or(environment);
+    options.environment = environment.digests;
   }
   if (options.held_job && options.held_job->environment.is_known() && !options.environment.is_known() &&
       !arguments.is_dry_run) {
@@ -137,6 +166,10 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   choice_status.Update(check_external_inputs_present(*resumed.job.graph));
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(choice_status);
   print_resume_plan(resumed, store);
+  const bool has_rerun_option = !list_chosen_variables(options.choices, VariableChoice::kRerun).empty();
+  HANDOFF_RETURN_IF_ERROR(require_assumed_environment(
+      !arguments.is_dry_run && (resumed.remaining_task_count > 0 || environment.has_pool || has_rerun_option),
+      &resumed));
   if (options.held_job && arguments.is_dry_run) {
     print_notice(
         fmt::format("job {} is held: of the tasks that remain, those that it has finished and that are unchanged would "
@@ -150,9 +183,13 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
 absl::StatusOr<ResumedJob> plan_selection(const CommonArguments& common, const JobArguments& arguments,
                                           const CompiledJob& job, ResultStore& store, Manifest* manifest) {
   ResumeOptions options{.reruns_checks = true};
-  HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
+  HANDOFF_ASSIGN_OR_RETURN(WorkerEnvironment environment, fetch_environment(common, arguments));
+  options.environment = std::move(environment.digests);
   const std::jthread notice = schedule_notice("comparing the results with their records");
-  return plan_resume(job, store, manifest, options);
+  HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, store, manifest, options));
+  if (!resumed.kept_results.empty())
+    HANDOFF_RETURN_IF_ERROR(require_assumed_environment(/*expects_worker=*/true, &resumed));
+  return resumed;
 }
 
 }  // namespace handoff

@@ -15,8 +15,14 @@ absl::StatusOr<std::unique_ptr<SchedulerClient>> connect_to_scheduler(
     const CommonArguments& common, TimeUs retry_duration_us = kFirstConnectDurationUs);
 absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& common, const JobArguments& arguments);
 
-// Returns the environment of the workers that would run the job, which is unknown if none is connected.
-absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& common, const JobArguments& arguments);
+struct WorkerEnvironment {
+  EnvironmentDigests digests;  // Unknown if no worker is connected.
+  bool has_pool = false;
+};
+
+// Returns the environment of the workers that would run the job. With `waits_for_pool`, a pool starts one if necessary.
+absl::StatusOr<WorkerEnvironment> fetch_environment(const CommonArguments& common, const JobArguments& arguments,
+                                                    bool waits_for_pool = false);
 
 // Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler. A dry run
 // needs neither the scheduler nor a choice for each changed variable.

@@ -16,10 +16,7 @@
 //   after the word `+`. A digest is the low 32 bits of the XXH3-128 of `NAME=VALUE`, and 0 means unset. PATH and
 //   LD_LIBRARY_PATH have the real paths of their existing directories as VALUE, and are compared only if every worker
 //   has PATH. The lines of one job add up. A job without one matches any environment.
-// - `assumed`: A resume found no worker, and assumed the environment of the job with EARLIER_TOKEN, except for the
-//   ignored variables.
-// - `choice`: A name of --ignore-env, or after `=` one of --rerun-env; the last for a name counts. In an `assumed`
-//   line, several names and patterns are separated by commas.
+// - `choice`: A name of --ignore-env, or after `=` one of --rerun-env; the last for a name counts.
 // - `external`: The letter case of a column, with the path `STEP$COLUMN` and a digest as the time. A line is a change
 //   if its size differs from the path's previous line, or the digest, or without two digests the time.
 // - `indexes`: The HANDOFF_TASK_INDEX of each task that is new or has moved, in hexadecimal.
@@ -32,7 +29,7 @@
 // - `submitted`: The job with TOKEN has the `external` and `indexes` lines before this one. TIME_NS, since 1970, is
 //   that of its submit.
 // - `supplied`: The job with TOKEN has kept or may have adopted these tasks of the job with EARLIER_TOKEN, despite an
-//   ignored change. What it makes from them also has their variables.
+//   ignored change, or with an absent output. What it makes from them also has their variables.
 // - `overwrite`: A job that was given --resume or --overwrite.
 // - `job`: The random token of the job that the following lines with that CLUSTER_ID and JOB mean.
 // - `kept`: The results that --resume kept for a job, such as `0-7,9-9`, by their index among the `file`, `directory`
@@ -102,22 +99,6 @@ bool parse_result(const Fields& fields, const Manifest& manifest, ResultRecord* 
          absl::SimpleAtoi(fields[8], &record->revision);
 }
 
-VariableChoices parse_choices(absl::string_view text) {
-  VariableChoices choices;
-  for (absl::string_view name : absl::StrSplit(text, ',', absl::SkipEmpty())) {
-    const bool is_rerun = absl::ConsumePrefix(&name, "=");
-    choices[std::string(name)] = is_rerun ? VariableChoice::kRerun : VariableChoice::kIgnore;
-  }
-  return choices;
-}
-
-// The prefix of a name to rerun for is "=", which no name contains.
-std::string format_choices(const VariableChoices& choices) {
-  std::vector<std::string> names;
-  for (const auto& [name, choice] : choices) names.push_back(choice == VariableChoice::kRerun ? "=" + name : name);
-  return absl::CEscape(fmt::to_string(fmt::join(names, ",")));
-}
-
 void parse_environment_line(const Fields& fields, Manifest* manifest) {
   uint64_t token = 0;
   if (fields.size() == 4 && fields[0] == "environment" && absl::SimpleHexAtoi(fields[1], &token)) {
@@ -127,11 +108,6 @@ void parse_environment_line(const Fields& fields, Manifest* manifest) {
     record.hash = hash_bytes(record.digests.format_text()).low;
   }
   std::string patterns;
-  if (uint64_t earlier_token = 0;
-      fields.size() == 5 && fields[0] == "assumed" && absl::SimpleHexAtoi(fields[1], &token) &&
-      absl::SimpleHexAtoi(fields[2], &earlier_token) && absl::CUnescape(fields[3], &patterns)) {
-    manifest->assumed_environments[token] = {earlier_token, parse_choices(patterns)};
-  }
   if (fields.size() == 3 && fields[0] == "choice" && absl::CUnescape(fields[1], &patterns)) {
     for (const auto& [name, choice] : parse_choices(patterns)) manifest->choices[name] = choice;
   }
@@ -369,16 +345,11 @@ std::string format_environment_line(uint64_t token, std::string_view digests) {
   return digests.empty() ? "" : fmt::format("environment\t{:016x}\t{}\t{}\n", token, digests, kEndField);
 }
 
-std::string format_assumption_line(uint64_t token, const AssumedEnvironment& assumed) {
-  return fmt::format("assumed\t{:016x}\t{:016x}\t{}\t{}\n", token, assumed.token, format_choices(assumed.choices),
-                     kEndField);
-}
-
 std::string format_choice_lines(const VariableChoices& choices, const Manifest& manifest) {
   std::string lines;
   for (const auto& [name, choice] : choices) {
     if (!is_variable_pattern(name) && find_variable_choice(manifest.choices, name) != choice)
-      lines += fmt::format("choice\t{}\t{}\n", format_choices({{name, choice}}), kEndField);
+      lines += fmt::format("choice\t{}\t{}\n", absl::CEscape(format_choices({{name, choice}})), kEndField);
   }
   return lines;
 }

@@ -15,9 +15,9 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "client/outside_records.h"
-#include "client/variable_choices.h"
 #include "protocol/environment.h"
 #include "protocol/ids.h"
+#include "protocol/variable_choices.h"
 
 namespace handoff {
 
@@ -80,13 +80,8 @@ struct EnvironmentRecord {
   size_t index = 0;   // Among the jobs, in the order of their first environment lines.
 };
 
-// A resume that found no worker has kept results on this assumption.
-struct AssumedEnvironment {
-  uint64_t token = 0;  // Of the earlier job whose environment the workers must have.
-  VariableChoices choices;
-};
-
-// A task whose outputs a resumed job has kept or adopted, although an ignored variable had changed since.
+// A task whose outputs a resumed job has kept or adopted, although an ignored variable had changed since, or
+// that lets it skip a task. A skip runs on no worker, so it has only the environment of that task.
 struct SuppliedTask {
   uint64_t token = 0;  // Of the job that ran it.
   uint64_t fingerprint = 0;
@@ -101,12 +96,11 @@ struct Manifest {
   std::optional<JobKey> overwriting_job;   // That of the last overwrite line, unless another job's line follows.
   // For every job that has a line: whether the overwrite line of another job follows its first one.
   std::map<JobKey, bool> is_superseded;
-  absl::flat_hash_map<uint64_t, DigestRecord> digests;          // By fingerprint.
-  uint64_t revision = 0;                                        // Increases with each new or changed digest.
-  absl::flat_hash_map<uint64_t, CheckRecord> checks;            // By fingerprint. Only those that have succeeded.
-  std::map<uint64_t, EnvironmentRecord> environments;           // By token.
-  std::map<uint64_t, AssumedEnvironment> assumed_environments;  // By token.
-  VariableChoices choices;                                      // Only names.
+  absl::flat_hash_map<uint64_t, DigestRecord> digests;  // By fingerprint.
+  uint64_t revision = 0;                                // Increases with each new or changed digest.
+  absl::flat_hash_map<uint64_t, CheckRecord> checks;    // By fingerprint. Only those that have succeeded.
+  std::map<uint64_t, EnvironmentRecord> environments;   // By token.
+  VariableChoices choices;                              // Only names.
   OutsideRecords outside;
   std::map<uint64_t, std::vector<SuppliedTask>> supplied_tasks;  // By the token of the resumed job.
   uint64_t parsed_bytes = 0;
@@ -155,7 +149,6 @@ std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record)
 std::string format_check_line(uint64_t fingerprint, std::optional<CheckRecord> record);
 // `digests` is from EnvironmentDigests::format_text. Returns nothing if it is empty.
 std::string format_environment_line(uint64_t token, std::string_view digests);
-std::string format_assumption_line(uint64_t token, const AssumedEnvironment& assumed);
 // Returns a line for each name in `choices` that `manifest` lacks or has with another choice.
 std::string format_choice_lines(const VariableChoices& choices, const Manifest& manifest);
 std::string format_supplied_lines(uint64_t token, const std::vector<SuppliedTask>& tasks);

@@ -48,8 +48,7 @@ const OutsideChanges::JobChanges& OutsideChanges::get_job_changes(uint64_t token
   EnvironmentDigests earlier = manifest_.get_environment(token).digests;
   if (job_ != nullptr && token == shorten_token(job_->token)) earlier.add_workers(job_->environment);
   std::set<std::string> names = earlier.list_changes(environment_);
-  std::erase_if(names,
-                [&](const auto& name) { return find_variable_choice(choices_, name) == VariableChoice::kIgnore; });
+  erase_ignored_variables(choices_, &names);
   changes.variables[0][0] = changes.variables[1][0] = std::move(names);
   const uint64_t revision = manifest_.outside.get_submit(token).revision;
   for (const TaskIndex task : moved_tasks_) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -31,22 +30,6 @@ absl::StatusOr<std::vector<std::string>> list_changed_results(ResultStore& store
   return changed_paths;
 }
 
-absl::Status check_assumed_environment(const Manifest& manifest, uint64_t token, JobId job) {
-  const auto entry = manifest.assumed_environments.find(token);
-  if (entry == manifest.assumed_environments.end()) return absl::OkStatus();
-  const AssumedEnvironment& assumed = entry->second;
-  std::set<std::string> names =
-      manifest.get_environment(assumed.token).digests.list_changes(manifest.get_environment(token).digests);
-  std::erase_if(names, [&](const std::string& name) {
-    return find_variable_choice(assumed.choices, name) == VariableChoice::kIgnore;
-  });
-  if (names.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "job {} finished, but its workers connected after --resume had kept results that were made with "
-      "other values of {}; `run --resume` recomputes them with --rerun-env, and keeps them with --ignore-env",
-      job, fmt::join(names, ", ")));
-}
-
 }  // namespace
 
 absl::Status check_results_complete(ResultStore& store, Manifest* manifest, JobKey job, const pb::JobStatus& status) {
@@ -66,7 +49,6 @@ absl::Status check_results_complete(ResultStore& store, Manifest* manifest, JobK
                     is_elsewhere ? "were delivered to " + other.path()
                                  : "are in another directory, or a later job has replaced them"));
   }
-  HANDOFF_RETURN_IF_ERROR(check_assumed_environment(*manifest, job.token, status.id()));
   HANDOFF_ASSIGN_OR_RETURN(results, list_changed_results(store, manifest, std::move(results)));
   if (results.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(

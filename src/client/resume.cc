@@ -156,7 +156,7 @@ absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Mani
     }
   }
   resumed.kept_ancestors = list_kept_ancestors(graph, plan);
-  if (resumed.kept_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
+  if (resumed.kept_task_count > 0) resumed.assumed_environment = plan.get_assumed_environment();
   std::vector<uint64_t> expected_digests = plan.list_expected_digests();
   if (job.complete_graph != nullptr) {
     HANDOFF_RETURN_IF_ERROR(protect_unselected_results(graph, *manifest, inventory, options, job.is_selected,
@@ -265,7 +265,6 @@ absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStor
     std::string lines = format_choice_lines(resumed.choices, *manifest) + resumed.declarations.lines +
                         manifest->outside.format_submit_lines(token, now_ns, state) + resumed.held_environment_line +
                         format_supplied_lines(token, resumed.supplied_tasks);
-    if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});
     if (!resumed.kept_indexes.empty()) {
       lines += format_kept_line(token, resumed.kept_indexes) + format_planned_line(token, planned_revision);
       if (resumed.remaining_task_count > 0) lines += format_ancestors_line(token, resumed.kept_ancestors);

@@ -30,9 +30,9 @@ struct ResumedJob {
   std::vector<SuppliedTask> supplied_tasks;
   std::map<std::string, uint64_t> definition_change_counts;
   ResolvedDeclarations declarations;
-  std::string held_environment_line;  // The manifest may lack the environment that `supplied_tasks` refer to.
-  uint64_t assumed_token = 0;         // As in AssumedEnvironment. 0: the plan needs no assumption.
-  std::string version_lines;          // From ResultInventory.
+  std::string held_environment_line;       // The manifest may lack the environment that `supplied_tasks` refer to.
+  EnvironmentDigests assumed_environment;  // Unknown unless the plan relies on it, for lack of a worker.
+  std::string version_lines;               // From ResultInventory.
   std::map<std::string, int64_t> raised_times_ns;  // For set_result_times.
 };
 

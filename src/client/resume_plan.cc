@@ -129,8 +129,7 @@ bool ResumePlan::compare_environments(const EnvironmentDigests& environment) {
         record.index >= manifest_.get_environment(assumed_token_).index)
       assumed_token_ = token;
   }
-  outside_changes_.set_environment(assumed_token_ == 0 ? environment
-                                                       : manifest_.get_environment(assumed_token_).digests);
+  outside_changes_.set_environment(assumed_token_ == 0 ? environment : get_assumed_environment());
   bool has_marked = false;
   for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
     if (outside_changes_.list_changed_variables(task, token).empty() || !is_task_kept_[task]) return;
@@ -165,22 +164,24 @@ void ResumePlan::compare_held_job(const HeldJob& held_job) {
 
 // Only the scheduler knows which tasks it adopts, so each one that it may adopt counts.
 void ResumePlan::find_supplied_tasks(const ResumeOptions& options) {
-  if (list_chosen_variables(choices_, VariableChoice::kIgnore).empty()) return;
+  const bool ignores_variables = !list_chosen_variables(choices_, VariableChoice::kIgnore).empty();
+  if (!ignores_variables && !graph_.has_optional_outputs()) return;
   OutsideChanges all_changes(graph_, manifest_, {}, options.held_job);
-  all_changes.set_environment(assumed_token_ == 0 ? options.environment
-                                                  : manifest_.get_environment(assumed_token_).digests);
-  const auto add_task = [&](TaskIndex task, uint64_t token) {
-    if (all_changes.has_change(task, token)) supplied_tasks_.push_back({token, graph_.get_fingerprint(task)});
+  all_changes.set_environment(assumed_token_ == 0 ? options.environment : get_assumed_environment());
+  const auto add_task = [&](TaskIndex task, uint64_t token, bool has_absent_output) {
+    const bool is_supplied = has_absent_output || (ignores_variables && all_changes.has_change(task, token));
+    if (is_supplied) supplied_tasks_.push_back({token, graph_.get_fingerprint(task)});
+    return is_supplied;
   };
   for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
     for (const ObjectIndex object : graph_.get_outputs(task)) {
       if (!is_kept(object) || !find_remaining_consumer(object)) continue;
-      add_task(task, results_[object].record->job.token);
-      break;
+      const ResultRecord& record = *results_[object].record;
+      if (add_task(task, record.job.token, record.content.is_absent)) break;
     }
     if (options.held_job && !is_task_kept_[task] && !graph_.get_settings(task).is_upload &&
         !std::ranges::binary_search(outdated_held_tasks_, task))
-      add_task(task, shorten_token(options.held_job->token));
+      add_task(task, shorten_token(options.held_job->token), /*has_absent_output=*/false);
   }
 }
 

@@ -82,12 +82,14 @@ class ResumePlan {
   const std::set<std::string>& get_changed_variables() const { return changed_variables_; }
   // The results of OutsideChanges::find_cause that have outdated a result or a check.
   const std::set<std::string>& get_outside_causes() const { return outside_causes_; }
-  // The tasks that the job is supplied with only because a change is ignored.
+  // The tasks that the job is supplied with only because a change is ignored, or with an absent output.
   const std::vector<SuppliedTask>& get_supplied_tasks() const { return supplied_tasks_; }
   // Returns how many tasks that run have each of the changes of list_definition_changes.
   std::map<std::string, uint64_t> count_definition_changes() const;
-  // The token of the job whose environment replaced an unknown ResumeOptions::environment. 0: none.
-  uint64_t get_assumed_token() const { return assumed_token_; }
+  // What has replaced an unknown ResumeOptions::environment, if anything.
+  const EnvironmentDigests& get_assumed_environment() const {
+    return manifest_.get_environment(assumed_token_).digests;
+  }
 
  private:
   enum class State : uint8_t {

@@ -141,6 +141,15 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& gra
   return JobGraph::create(std::move(data));
 }
 
+absl::StatusOr<std::shared_ptr<const JobGraph>> add_expected_environment(const JobGraph& graph,
+                                                                         std::string expected_environment,
+                                                                         std::string variable_choices) {
+  GraphData data = graph.get_data();
+  data.expected_environment = std::move(expected_environment);
+  data.variable_choices = std::move(variable_choices);
+  return JobGraph::create(std::move(data));
+}
+
 absl::StatusOr<std::shared_ptr<const JobGraph>> add_results_url(const JobGraph& graph, std::string url, uint64_t epoch,
                                                                 bool discards_replaced) {
   GraphData data = graph.get_data();

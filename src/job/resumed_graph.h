@@ -44,6 +44,11 @@ struct HeldJobTakeover {
 
 absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& graph, HeldJobTakeover takeover);
 
+// Returns `graph` with these two fields of GraphData.
+absl::StatusOr<std::shared_ptr<const JobGraph>> add_expected_environment(const JobGraph& graph,
+                                                                         std::string expected_environment,
+                                                                         std::string variable_choices);
+
 // Returns `graph` with workers that write its results to `url`, where its kept results already are.
 absl::StatusOr<std::shared_ptr<const JobGraph>> add_results_url(const JobGraph& graph, std::string url, uint64_t epoch,
                                                                 bool discards_replaced);

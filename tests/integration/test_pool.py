@@ -242,3 +242,36 @@ def test_stop_leaves_busy_workers_which_a_maximum_of_zero_drains(cluster, pool, 
 )
 def test_invalid_arguments_are_refused(stopped_cluster, arguments, expected_text):
     assert expected_text in stopped_cluster.run("pool", *arguments, exit_code=2).stderr
+
+
+def test_resume_on_an_idle_pool_compares_the_environment_of_a_worker(cluster, pool, results):
+    job = cluster.write_job('tasks.t = { outputs = "o", results = "o", command = "echo $REF > out/o" }')
+    arguments = ["run", job, "--results", results, "--resume"]
+    process = pool.start(1, command=f"export REF=old; {WORKER_COMMAND}")
+    cluster.run(*arguments)
+    wait_until(lambda: not pool.list_live_runs(), "the worker has left")
+    process.terminate()
+    process.wait(TIMEOUT_SECONDS)
+    pool.start(1, command=f"export REF=new; {WORKER_COMMAND}")
+    cluster.run("run", "--array", "1", "--", "true")  # Its end shows that the pool has connected.
+    wait_until(lambda: not pool.list_live_runs(), "the worker has left")
+    assert "--rerun-env REF" in cluster.run(*arguments, exit_code=1).stderr
+    wait_until(lambda: not pool.list_live_runs(), "the worker has left")
+    cluster.run(*arguments, "--rerun-env=REF")
+    assert read_tree(results) == {"t/o": "new\n"}
+
+
+def test_takeover_of_a_held_job_is_demand_for_an_idle_pool(cluster, pool, results, tmp_path):
+    pool.start(1)
+    job = cluster.write_job(f"""
+        hold_on_failure = "1h"
+        external = {{}}
+        tasks.first = {{ command = "true" }}
+        tasks.second = {{ outputs = "o", results = "o", retries = 0, command = "cp {tmp_path}/fixed out/o" }}
+    """)
+    arguments = ["run", job, "--results", results, "--resume"]
+    cluster.run(*arguments, exit_code=1)
+    wait_until(lambda: not pool.list_live_runs(), "the worker has left")
+    (tmp_path / "fixed").write_text("fixed")
+    cluster.run(*arguments)
+    assert read_tree(results) == {"second/o": "fixed"}

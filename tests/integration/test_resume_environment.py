@@ -153,18 +153,82 @@ def test_variables_of_workers_count_and_survive_scheduler_restart(start_cluster,
     assert read_tree(results) == {"map/0/o": "hg38\n"}
 
 
+SAMPLE_JOB = 'tasks.t = { for = "n", outputs = "o", results = "o", command = "echo $REF > out/o" }\naxes.n = '
+
+
 @pytest.mark.parametrize("reference, expected_exit_code", [("hg19", 0), ("hg38", 1)])
-def test_worker_that_connects_after_the_plan_is_compared_at_the_end(
+def test_worker_that_connects_after_the_plan_is_compared_before_any_task(
     start_cluster, resume_locally, results, reference, expected_exit_code
 ):
-    job = 'tasks.t = { for = "n", outputs = "o", results = "o", command = "echo $REF > out/o" }\naxes.n = '
-    resume_locally(job + "1", REF="hg19")
+    resume_locally(SAMPLE_JOB + "1", REF="hg19")
     cluster = start_cluster(worker_count=0)
-    arguments = ["run", cluster.write_job(job + "2"), "--results", results, "--resume"]
+    arguments = ["run", cluster.write_job(SAMPLE_JOB + "2"), "--results", results, "--resume"]
     run = cluster.spawn("run", *arguments)
     wait_until(lambda: cluster.get_json("jobs"))
     worker = start_worker(cluster, REF=reference)
     assert run.wait(TIMEOUT_SECONDS) == expected_exit_code
+    assert set(read_tree(results).values()) == {"hg19\n"}
     stop_worker(worker)
     remaining = [task["name"] for task in cluster.get_json(*arguments, "--dry-run")["tasks"]]
-    assert remaining == (["t/0"] if expected_exit_code else [])
+    assert remaining == (["t/1"] if expected_exit_code else [])
+
+
+@pytest.mark.parametrize("scheme", ["", "file://"])
+def test_wrong_assumed_environment_fails_the_job_also_after_a_restart(start_cluster, results, tmp_path, scheme):
+    cluster = start_cluster(worker_count=0)
+    options = ["--results", f"{scheme}{results}", "--resume"]
+    run_handoff("run", cluster.write_job(SAMPLE_JOB + "1"), *options, "--local", 1, env=os.environ | {"REF": "hg19"})
+    job = cluster.write_job(SAMPLE_JOB + "2")
+    cluster.run("submit", job, *options)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    start_worker(cluster, REF="hg38")
+    assert "--rerun-env REF" in cluster.run("wait", 1, exit_code=1).stderr
+    assert cluster.get_status(1)["attempt_count"] == 0
+    cluster.run("run", job, *options, "--rerun-env=REF")
+    assert read_tree(results) == {"t/0/o": "hg38\n", "t/1/o": "hg38\n"}
+
+
+@pytest.mark.parametrize("ignored_name, expected_exit_code", [("R?F", 0), ("OTHER", 1)])
+def test_resume_without_tasks_waits_for_a_worker_only_with_rerun_env(
+    start_cluster, resume_locally, results, ignored_name, expected_exit_code
+):
+    resume_locally(SAMPLE_JOB + "1", REF="hg19")
+    cluster = start_cluster(worker_count=0)
+    arguments = [cluster.write_job(SAMPLE_JOB + "1"), "--results", results, "--resume"]
+    assert "is assumed" in cluster.run("run", *arguments).stderr
+    cluster.run("submit", *arguments, "--rerun-env=MODE", f"--ignore-env={ignored_name}")
+    assert "must confirm the environment" in cluster.run("status", 2).stdout
+    start_worker(cluster, REF="hg38")
+    cluster.run("wait", 2, exit_code=expected_exit_code)
+
+
+GATED_JOB = """
+hold_on_failure = "1h"
+tasks.gate = { optional_outputs = "pass", command = '[ "$REF" != right ] || touch out/pass' }
+tasks.call = { inputs = "gate/pass", outputs = "o", results = "o", command = "echo VERSION > out/o" }
+tasks.index = { outputs = "o", results = "o", retries = 0, command = '[ "$REF" = right ]; touch out/o' }
+"""
+
+
+def test_result_that_a_takeover_skips_has_the_environment_of_the_held_job(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    worker = start_worker(cluster, REF="wrong")
+    options = ["--results", results, "--resume", "--rerun-env=REF"]
+    for version in "12":
+        job = cluster.write_job(GATED_JOB.replace("VERSION", version))
+        cluster.run("run", job, *options, exit_code=1)
+    cluster.run("cancel", 2)
+    stop_worker(worker)
+    start_worker(cluster, REF="right")
+    cluster.run("run", job, *options)
+    assert read_tree(results) == {"call/o": "2\n", "index/o": ""}
+
+
+def test_result_that_a_kept_gate_skips_has_the_environment_of_that_gate(resume_locally, results):
+    job = GATED_JOB.replace('optional_outputs = "pass"', 'optional_outputs = "pass", results = "pass"')
+    job = job.replace("VERSION", "1")
+    resume_locally(job, "--only=gate", REF="wrong")
+    resume_locally(job, "--only=call", REF="wrong")
+    resume_locally(job, "--only=call", "--rerun-env=REF", REF="right")
+    assert read_tree(results) == {"call/o": "1\n"}

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
+#include "scheduler/core/expected_environments.h"
 
 namespace handoff {
 namespace {
@@ -138,7 +139,7 @@ class DemandMeter {
     if (needs_second_copies && !request_.shape().is_ephemeral()) return 2;
     const bool is_delivering = (!job.collectable_results.empty() || job.counts.open_task_count == 0) &&
                                !job.is_held() && job.has_collector(core_.get_time());
-    return job.bytes_stored > 0 || job.counts.open_upload_count > 0 || is_delivering ? 1 : 0;
+    return job.bytes_stored > 0 || job.counts.open_upload_count > 0 || is_delivering || awaits_environment(job) ? 1 : 0;
   }
 
   double compute_new_share(const Demand& demand) const {

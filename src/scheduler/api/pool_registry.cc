@@ -51,6 +51,10 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
       preferred_shapes.push_back(other.shape());
   }
   *reply->mutable_pool_demand() = measure_pool_demand(view_, ready_index_, request, preferred_shapes);
+  if (pb::PoolDemand& demand = *reply->mutable_pool_demand(); view_.get_time() < worker_requested_until_) {
+    demand.set_min_worker_count(std::max(demand.min_worker_count(), 1U));
+    demand.set_has_live_jobs(true);
+  }
   for (const Job& job : view_.get_jobs()) {
     if (!job.is_live() || !request.has_shape()) continue;
     if (std::string text = describe_unserved_tasks(job, ready_index_.get_groups(job), request.shape()); !text.empty())
@@ -60,6 +64,16 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
 
 void PoolRegistry::handle_disconnect(ConnectionId connection) {
   absl::erase_if(pools_, [&](const auto& entry) { return entry.second.connection == connection; });
+}
+
+void PoolRegistry::request_worker() {
+  constexpr TimeUs kRequestDurationUs = 5 * kSecond;
+  worker_requested_until_ = view_.get_time() + kRequestDurationUs;
+}
+
+bool PoolRegistry::has_active_pool() const {
+  return std::ranges::any_of(
+      pools_, [&](const auto& entry) { return is_responsive(entry.second) && entry.second.request.max_workers() > 0; });
 }
 
 void PoolRegistry::add_notes(pb::ClientReply* reply) const {

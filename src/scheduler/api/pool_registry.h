@@ -16,6 +16,10 @@ class PoolRegistry {
 
   void handle_request(ConnectionId connection, const pb::PoolRequest& request, pb::ClientReply* reply);
   void handle_disconnect(ConnectionId connection);
+  // Raises the demand to at least one worker for a few seconds, for a client that needs the workers' environment.
+  void request_worker();
+  // Whether a pool may start workers.
+  bool has_active_pool() const;
   // Tells the running jobs of `reply` which workers have been requested, and why none starts.
   void add_notes(pb::ClientReply* reply) const;
 
@@ -33,6 +37,7 @@ class PoolRegistry {
   Core& core_;
   const CoreView view_;
   ReadyIndex ready_index_;
+  TimeUs worker_requested_until_ = 0;
   absl::btree_map<std::string, Pool> pools_;  // By name.
 };
 

@@ -4,7 +4,6 @@
 #include "job/absent_entry.h"
 #include "job/outside_state.h"
 #include "job/resumed_graph.h"
-#include "protocol/environment.h"
 #include "scheduler/api/status.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/imports.h"
@@ -304,17 +303,6 @@ void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply
   add_check_digests(job, succeeded_checks, reply);
 }
 
-std::string merge_worker_environments(const CoreView& core) {
-  EnvironmentDigests environment;
-  std::set<uint64_t> hashes;
-  for (const WorkerIndex index : core.get_live_workers()) {
-    const WorkerEntry& worker = core.get_worker(index);
-    if (worker.can_serve() && !worker.record.is_draining() && hashes.insert(worker.environment_hash).second)
-      environment.add_workers(EnvironmentDigests::parse_text(worker.environment));
-  }
-  return environment.format_text();
-}
-
 // An offset is a JobEvent.index, so it stays valid when earlier events are dropped.
 void list_events(const Job& job, pb::ListRequest request, pb::ClientReply* reply) {
   const auto& events = job.journaled.events;
@@ -352,7 +340,7 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
       list_workers(view, core.get_policy(), reply);
       break;
     case pb::ClientRequest::kEnvironment:
-      reply->set_environment(merge_worker_environments(view));
+      reply->set_environment(core.format_worker_environments());
       break;
     case pb::ClientRequest::kTasks:
       if (const Job* job = find_job(request.tasks().job())) list_tasks(view, *job, request.tasks(), reply);

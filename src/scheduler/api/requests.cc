@@ -75,6 +75,8 @@ void RequestHandler::answer_environment_requests() {
     pb::ClientReply reply;
     if (is_complete) {
       answer_query(core_, pending.request, &reply);
+      reply.set_has_pool(pools_.has_active_pool());
+      if (reply.environment().empty() && pending.request.environment().requests_worker()) pools_.request_worker();
     } else {
       reply.set_error(
           "a worker has not reported its environment in time, so the results cannot be compared with it. The worker is "

@@ -123,6 +123,7 @@ absl::Status Core::start(uint64_t new_cluster_id, const GraphLoader& load_graph)
     cluster.set_lease_us(std::max<uint64_t>(cluster.lease_us(), state_.options.lease_us));
   });
   HANDOFF_RETURN_IF_ERROR(restore_jobs(state_, load_graph));
+  for (const auto& [id, job] : state_.live_jobs) expected_environments_.add_job(*job);
   restore_sessions(state_);
   restore_absences(state_);
   restore_health(state_);
@@ -227,7 +228,13 @@ void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects(
 absl::StatusOr<JobId> Core::submit_job(const std::string& token, std::shared_ptr<Job> job) {
   HANDOFF_CHECK(can_submit_job(token, *job), "awaited_worker_count={}", state_.awaited_worker_count);
   update_pool(state_);
-  return accept_job(state_, token, std::move(job));
+  HANDOFF_ASSIGN_OR_RETURN(const JobId id, accept_job(state_, token, std::move(job)));
+  if (const Job* live_job = state_.find_live_job(id)) expected_environments_.add_job(*live_job);
+  return id;
+}
+
+std::string Core::format_worker_environments() const {
+  return merge_environments(list_distinct_environments(state_)).format_text();
 }
 
 uint64_t Core::start_environment_check() { return handoff::start_environment_check(state_); }
@@ -286,6 +293,7 @@ void Core::notify_policy() {
 absl::btree_set<JobId> Core::finish_turn() {
   cancel_suspended_downloads(state_);
   aborted_tasks_.fail_tasks(state_);
+  expected_environments_.check_jobs(state_);
   if (!state_.worklists.undecided_tasks.empty()) {
     notify_policy();
     decide_tasks(state_);
@@ -296,7 +304,7 @@ absl::btree_set<JobId> Core::finish_turn() {
   process_storage_queues(state_);
   start_exports(state_);
   absl::btree_set<JobId> changed_jobs = std::exchange(state_.worklists.changed_jobs, {});
-  end_completed_jobs(state_, changed_jobs);
+  end_completed_jobs(state_, expected_environments_.remove_waiting_jobs(state_, changed_jobs));
   send_store_deletes(state_);
   rebuild_profiles(state_);
   if (state_.admission.dirty_jobs.size() > 2 * state_.live_jobs.size()) get_started_jobs(state_);

@@ -6,6 +6,7 @@
 #include "base/snapshot_encoder.h"
 #include "protocol/client.pb.h"
 #include "scheduler/core/aborted_tasks.h"
+#include "scheduler/core/expected_environments.h"
 #include "scheduler/core/journaled_sessions.h"
 #include "scheduler/core/policy.h"
 #include "scheduler/core/takeover.h"
@@ -44,7 +45,8 @@ class Core {
   // Requires can_submit_job.
   absl::StatusOr<JobId> submit_job(const std::string& token, std::shared_ptr<Job> job);
   void abandon_submit(const std::string& token);
-  // See worker_environment.h for these two.
+  // See worker_environment.h for these three.
+  std::string format_worker_environments() const;
   uint64_t start_environment_check();
   bool is_environment_check_complete(uint64_t check_index) const;
   void cancel_job(JobId id);
@@ -71,6 +73,7 @@ class Core {
 
   State state_;
   AbortedTasks aborted_tasks_;
+  ExpectedEnvironments expected_environments_;
   std::unique_ptr<Policy> policy_;
   std::function<void(std::span<const Change>)> observer_;
   Policy::TurnResult turn_result_;

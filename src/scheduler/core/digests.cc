@@ -162,9 +162,12 @@ uint64_t compute_committed_digest(const Job& job, TaskIndex task) {
 }
 
 void record_environment(State& state, Job& job, const WorkerEntry& worker) {
-  if (!job.environment_hashes.insert(worker.environment_hash).second) return;
+  if (job.environment_hashes.insert(worker.environment_hash).second) add_environment(state, job, worker.environment);
+}
+
+void add_environment(State& state, Job& job, std::string_view digests) {
   EnvironmentDigests environment = EnvironmentDigests::parse_text(job.journaled.environment);
-  environment.add_workers(EnvironmentDigests::parse_text(worker.environment));
+  environment.add_workers(EnvironmentDigests::parse_text(digests));
   const std::string text = environment.format_text();
   if (text == job.journaled.environment) return;
   commit_record(state, [&](pb::JournalRecord& record) {

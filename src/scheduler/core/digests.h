@@ -11,6 +11,8 @@ bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFi
 
 // Adds the environment of `worker` to that of the job, which the collector records with its results.
 void record_environment(State& state, Job& job, const WorkerEntry& worker);
+// Does that for an EnvironmentDigests::format_text.
+void add_environment(State& state, Job& job, std::string_view digests);
 
 // Returns the sentence that ends a message about a rerun with other bytes. It is empty unless setting
 // `constant_directory` would change the task's working directory.

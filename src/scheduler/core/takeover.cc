@@ -423,6 +423,10 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
   }
   for (const auto& [held_object, object] : objects) adopt_replicas(state, job, object, held_job, held_object);
   adopt_stored_copies(state, job, held_job, objects);
+  // Absent outputs and stored copies have no holder. Results without an environment would match any.
+  if (std::ranges::any_of(sources, [](TaskIndex source) { return source != kNone; }) &&
+      job.journaled.environment.empty())
+    add_environment(state, job, held_job.journaled.environment);
   state.holder_deadlines[job.get_id()] = state.now + state.options.lease_us / 8;
   set_holder_wait(state, job, true);
   const std::string message = fmt::format("job {} took over {} finished tasks and {} of outputs from job {}",

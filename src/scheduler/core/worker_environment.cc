@@ -20,6 +20,24 @@ void change_environment(State& state, WorkerEntry& worker, const pb::Environment
   worker.environment_hash = hash_bytes(environment).low;
 }
 
+std::vector<const WorkerEntry*> list_distinct_environments(const State& state) {
+  std::vector<const WorkerEntry*> workers;
+  absl::btree_set<uint64_t> hashes;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (worker.can_serve() && !worker.record.is_draining() && hashes.insert(worker.environment_hash).second)
+      workers.push_back(&worker);
+  }
+  return workers;
+}
+
+EnvironmentDigests merge_environments(std::span<const WorkerEntry* const> workers) {
+  EnvironmentDigests environment;
+  for (const WorkerEntry* worker : workers)
+    environment.add_workers(EnvironmentDigests::parse_text(worker->environment));
+  return environment;
+}
+
 uint64_t start_environment_check(State& state) {
   const uint64_t check_index = ++state.environment_check_index;
   for (const WorkerIndex index : state.live_workers) {

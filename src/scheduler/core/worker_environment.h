@@ -1,12 +1,17 @@
 // The environment of a worker, which can change while the worker runs.
 #pragma once
 
+#include "protocol/environment.h"
 #include "scheduler/core/state.h"
 
 namespace handoff {
 
 // Sets the environment of `worker`. The jobs of its attempts get the earlier one too, because those may have used it.
 void change_environment(State& state, WorkerEntry& worker, const pb::EnvironmentChanged& report);
+
+// Returns one connected worker that is not draining for each environment that those have.
+std::vector<const WorkerEntry*> list_distinct_environments(const State& state);
+EnvironmentDigests merge_environments(std::span<const WorkerEntry* const> workers);
 
 // Asks the connected workers for their present environments, and returns the index of that check.
 uint64_t start_environment_check(State& state);

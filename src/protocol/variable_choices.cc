@@ -1,5 +1,9 @@
-#include "client/variable_choices.h"
+#include "protocol/variable_choices.h"
 
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -29,6 +33,26 @@ std::vector<std::string> list_chosen_variables(const VariableChoices& choices, V
     if (own_choice == choice) names.push_back(name);
   }
   return names;
+}
+
+std::string format_choices(const VariableChoices& choices) {
+  std::vector<std::string> names;
+  for (const auto& [name, choice] : choices) names.push_back(choice == VariableChoice::kRerun ? "=" + name : name);
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+VariableChoices parse_choices(std::string_view text) {
+  VariableChoices choices;
+  for (absl::string_view name : absl::StrSplit(absl::string_view(text.data(), text.size()), ',', absl::SkipEmpty())) {
+    const bool is_rerun = absl::ConsumePrefix(&name, "=");
+    choices[std::string(name)] = is_rerun ? VariableChoice::kRerun : VariableChoice::kIgnore;
+  }
+  return choices;
+}
+
+void erase_ignored_variables(const VariableChoices& choices, std::set<std::string>* names) {
+  std::erase_if(*names,
+                [&](const auto& name) { return find_variable_choice(choices, name) == VariableChoice::kIgnore; });
 }
 
 }  // namespace handoff
