@@ -4,6 +4,7 @@ import mmap
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -67,7 +68,15 @@ def test_write_that_keeps_the_size_and_the_modification_time_is_noticed(cluster,
     assert path.read_text().startswith("y")
 
 
-def test_verify_finds_bytes_that_changed_without_a_new_version(cluster, results, tmp_path):
+@pytest.fixture
+def tmpfs_results():
+    """A results directory whose dirty pages are never written back."""
+    with tempfile.TemporaryDirectory(prefix="handoff-test-", dir="/dev/shm") as directory:
+        yield Path(directory, "results")
+
+
+def test_verify_finds_bytes_that_changed_without_a_new_version(cluster, tmpfs_results, tmp_path):
+    results = tmpfs_results
     gate = tmp_path / "gate"
     gate.touch()
     job = cluster.write_job([make_task("t", f"(cd {tmp_path}; test -e gate) && echo right > out/x")])
