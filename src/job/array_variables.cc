@@ -66,6 +66,14 @@ ArrayVariables::ArrayVariables(const ExpandedArray& array, const TaskKeys& keys,
           reject_key({"command"}, "bash sets ${} itself; write ${} for column {}", name, normalize_axis_name(name),
                      quote_text(name));
         }
+        // A command that also uses the column's own variable means the worker's by the reserved name.
+        if (is_reserved_variable(name) && is_used && !used_names_.contains(name) &&
+            find_variable_use(keys.command.arguments, normalize_axis_name(name)) == VariableUse::kNone) {
+          reject_key({"command"},
+                     "${0} is the worker's variable, and not column \"{0}\"; write ${1} for the column, or else rename "
+                     "the column or leave it out of \"columns\"",
+                     name, normalize_axis_name(name));
+        }
         if (add_variable(name, axis) && is_used)
           required_columns_.push_back({axis, "command", /*allows_no_value=*/use == VariableUse::kWithDefault});
       } else if (is_available_name(name) && is_used) {

@@ -37,6 +37,38 @@ bool has_default(std::string_view before, std::string_view after) {
   return before.ends_with("${") && !after.empty() && "-+="sv.find(after[0]) != std::string_view::npos;
 }
 
+std::string_view remove_trailing_characters(std::string_view text, std::string_view characters) {
+  return text.substr(0, text.find_last_not_of(characters) + 1);
+}
+
+// Whether the word between `before` and `after` is a name that a program looks up in its environment.
+bool is_environment_lookup(std::string_view before, std::string_view after) {
+  constexpr std::string_view kQuotesAndBlanks = "\"'\\ \t";
+  // Those of awk, Perl, Python, R, Ruby, Julia, jq and the shell. \0 separates arguments.
+  constexpr std::string_view kAccessors[] = {
+      "ENVIRON[", "environ[", "environ.get(", "getenv(",  "getenv(x=",    "ENV{", "ENV[",   "ENV.fetch(", "(ENV,",
+      "$ENV.",    "env.",     "env[",         "printenv", "printenv\0"sv, "[ -v", "[ ! -v", "test -v",    "test ! -v"};
+  const std::string_view prefix = remove_trailing_characters(before, kQuotesAndBlanks);
+  const auto is_accessor = [&](std::string_view accessor) {
+    if (!prefix.ends_with(accessor)) return false;
+    // A path such as "conda-env.lane" or "/env.lane" is no lookup.
+    const std::string_view rest = prefix.substr(0, prefix.size() - accessor.size());
+    return accessor != "env." || rest.empty() ||
+           !(is_word_character(rest.back()) || "/-"sv.find(rest.back()) != rest.npos);
+  };
+  after.remove_prefix(std::min(after.size(), after.find_first_not_of(kQuotesAndBlanks)));
+  return std::ranges::any_of(kAccessors, is_accessor) || after.starts_with("in ENVIRON") ||
+         after.starts_with("in os.environ") || after.starts_with("not in os.environ");
+}
+
+// Whether the word after `before` is an operand in $(( )), where a variable needs no dollar sign.
+bool is_arithmetic_operand(std::string_view before) {
+  before.remove_prefix(before.size() - std::min(before.size(), kMaxCommandPrefixBytes));
+  const size_t start = before.rfind("$((");
+  return start != before.npos && before.find("))", start) == before.npos &&
+         before.find_first_of("$`", start + 1) == before.npos;
+}
+
 bool is_one_of(const std::string& word, std::initializer_list<std::string_view> words) {
   return std::ranges::find(words, word) != words.end();
 }
@@ -107,8 +139,12 @@ VariableUse find_variable_use(std::string_view arguments, std::string_view name)
     scopes.advance_to(before.size());
     if (!is_expansion(before)) {
       if (use != VariableUse::kNone) return true;
-      if (const AssignmentKind kind = classify_assignment(before, name, after); kind != AssignmentKind::kNone)
+      if (const AssignmentKind kind = classify_assignment(before, name, after); kind != AssignmentKind::kNone) {
         scopes.add_assignment(kind);
+      } else if (const bool is_lookup = is_environment_lookup(before, after);
+                 (is_lookup || is_arithmetic_operand(before)) && !scopes.is_always_assigned(is_lookup)) {
+        use = VariableUse::kWithDefault;
+      }
       return true;
     }
     const bool is_escaped = before.substr(0, before.rfind('$')).ends_with('\\');

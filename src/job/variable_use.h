@@ -9,7 +9,7 @@ namespace handoff {
 
 enum class VariableUse {
   kNone,         // Not expanded, or assigned before its first expansion.
-  kWithDefault,  // Some expansion allows for an unset variable, as ${NAME:-text} and ${NAME:+text} do.
+  kWithDefault,  // Each use may allow for an unset variable, as ${NAME:-text} and awk's ENVIRON["NAME"] do.
   kRequired,
 };
 

@@ -126,7 +126,7 @@ TEST_F(TaskInputsTest, AnyExpansionOfColumnWithSeveralValuesIsRefused) {
        {"command = 'x ${kit:+--kit $kit}'", "command = 'x --kit \"$(basename $kit)\"'", "command = 'x ${kit%.bed}'",
         "command = 'echo kit=$kit'", "command = 'kit=${kit:-none}; x $kit'", "command = 'x ${#kit}'",
         "command = 'for kit in $kit; do x $kit; done'", "command = 'echo read kit $kit'",
-        "command = ['sh', '-c', 'x $kit']", "command = 'x'\nwrapper = 'run $kit'"}) {
+        "command = ['sh', '-c', 'x $kit']", "command = 'x'\nwrapper = 'run $kit'", "command = 'x ENVIRON[\"kit\"]'"}) {
     EXPECT_THAT(get_error("job.toml", make_task(keys)), HasSubstr("have 2 distinct values")) << keys;
   }
   for (const char* keys :
@@ -152,6 +152,16 @@ TEST_F(TaskInputsTest, ColumnDoesNotReplaceUserId) {
   write_text("s.csv", "sample,UID\nS1,7\n");
   load_job("job.toml", make_job("tasks.t = {for = 'sample', command = 'x'}"));
   EXPECT_THAT(get_environment("t/S1"), ElementsAre("sample=S1", "uid=7"));
+}
+
+TEST_F(TaskInputsTest, RefusesReservedVariableThatMayMeanColumn) {
+  write_text("s.csv", "sample,USER\nS1,ann\n");
+  const std::string job = "tables = 's.csv'\n[tasks.t]\nfor = 'sample'\n";
+  EXPECT_THAT(get_error("job.toml", job + "command = 'x $USER'"), HasSubstr("write $user for the column"));
+  for (const char* keys : {"command = 'x $USER $user'", "command = 'x $USER'\ncolumns = []",
+                           "command = 'x $USER'\nenv.USER = 'a'", "command = 'x $HOME'"}) {
+    EXPECT_NO_FATAL_FAILURE(load_job("job.toml", job + keys)) << keys;
+  }
 }
 
 TEST_F(TaskInputsTest, ValueOfConditionMustBeInARowOrDeclared) {

@@ -41,6 +41,23 @@ TEST(VariableUseTest, AssignmentThatReachesExpansionIsNoUse) {
   EXPECT_EQ(find_variable_use("awk\0-v\0lane=1\0{ print $lane }\0"s, "lane"), VariableUse::kNone);
 }
 
+TEST(VariableUseTest, LookupWithoutDollarSignIsUse) {
+  for (const std::string script :
+       {R"(awk 'BEGIN { print ENVIRON["lane"] }')", R"(awk "BEGIN { print ENVIRON[\"lane\"] }")",
+        R"(awk '"lane" in ENVIRON')", R"x(python3 -c "os.getenv('lane', 1)")x",
+        "python3 <<E\nos.environ.get( 'lane')\nE", "perl -e 'print $ENV{lane}'", R"(Rscript -e 'Sys.getenv("lane")')",
+        "jq -n env.lane", "printenv lane", "[[ -v lane ]]", "test ! -v lane", "echo $((2 * lane))",
+        "lane=1 true; printenv lane"}) {
+    EXPECT_EQ(find_use(script), VariableUse::kWithDefault) << script;
+  }
+  for (const std::string script :
+       {R"(python3 -c 'table["lane"] = os.environ["sample"]')", "grep -v lane", "cat conda-env.lane",
+        "export lane=1; printenv lane", "lane=1 perl -e 'print $ENV{lane}'", R"x(lane=1 python3 -c "getenv('lane')")x",
+        "lane=1; echo $((lane + 1))", "echo $((1 + 1)) lane", "echo $(( $(grep -c lane f) + 1 ))"}) {
+    EXPECT_EQ(find_use(script), VariableUse::kNone) << script;
+  }
+}
+
 TEST(VariableUseTest, RecognizesAssignmentInCompoundCommands) {
   for (const std::string script :
        {"while IFS=' ' read -r lane x; do echo $lane; done", "while IFS=';' read -r lane; do echo $lane; done",
