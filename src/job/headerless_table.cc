@@ -1,5 +1,6 @@
 // Reads a table whose columns the job names, such as a BED file or a plain list.
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <functional>
@@ -20,12 +21,25 @@ bool is_bed_header(std::string_view line) {
   return std::ranges::any_of(kBrowserLines, [&](std::string_view start) { return line.starts_with(start); });
 }
 
+// A spreadsheet quotes a comment that contains its separator. Without the space after "#", the line may be a value.
+bool is_indented_or_quoted_comment(std::string_view line) {
+  line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
+  if (line.starts_with('"')) {
+    const size_t end = line.rfind('"');
+    if (end == 0 || line.find_first_not_of(",;\t\r\n ", end + 1) != line.npos) return false;
+    line = line.substr(1, end - 1);
+    if (absl::StrReplaceAll(std::string(line), {{"\"\"", ""}}).find('"') != std::string::npos) return false;
+  }
+  return line.starts_with("# ") || line.starts_with("##");
+}
+
 // Empties the comments, Excel's "sep=" line and the "track" and "browser" lines of BED. Line numbers stay the same.
 std::string remove_comment_lines(std::string_view text) {
   std::string data;
   while (!text.empty()) {
     const std::string_view line = remove_byte_order_mark(take_line(&text));
-    data += line.starts_with('#') || line.starts_with("sep=") || is_bed_header(line) ? " \n" : line;
+    const bool is_comment = line.starts_with('#') || is_indented_or_quoted_comment(line);
+    data += is_comment || line.starts_with("sep=") || is_bed_header(line) ? " \n" : line;
   }
   return data;
 }
@@ -124,6 +138,11 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
   const std::string data = remove_comment_lines(text);
   const char separator = find_separator(data, column_names.size(), path);
   SampleSheet sheet{select_cells(header, positions), parse_all_rows(data, separator, path)};
+  std::erase_if(sheet.rows, [&](const SheetRow& row) {
+    return locate_errors([&](const KeyPath&) { return format_location(path, row.line); },
+                         [&] { return is_comment_among_data(row, column_names.size()); });
+  });
+  if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has only comments");
   const bool has_first_row_number = has_number(sheet.rows[0]);
   for (SheetRow& row : sheet.rows) {
     if (row.cells.size() < column_names.size()) {

@@ -197,13 +197,7 @@ class SheetReader {
       width_ = row.cells.size();
       return false;
     }
-    if (const std::string& text = row.cells[0]; text.starts_with('#')) {
-      const bool is_padded_comment = text.starts_with("# ") || text.starts_with("##") || text == "#";
-      if (column_count_ > 1 && count_filled_cells(row) == 1 && (row.cells.size() < column_count_ || is_padded_comment))
-        return false;
-      reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
-                 quote_text(text));
-    }
+    if (is_comment_among_data(row, column_count_)) return false;
     // An extra separator shifts the later cells, also if the last one is empty. With one column, nothing can shift.
     const size_t cell_count = row.cells.size();
     if (fits_header(row) && (cell_count == width_ || cell_count == column_count_ || column_count_ == 1)) return true;

@@ -52,7 +52,7 @@ class RowParser {
                "a ditto mark with its value, or remove the line break from the cell";
       }
       const bool is_empty = count_filled_cells(row_) == 0;
-      if (!is_empty) rows_.push_back(std::move(row_));
+      if (!is_empty && !is_markdown_rule(row_)) rows_.push_back(std::move(row_));
       row_ = {.follows_empty_row = is_empty};
     }
     return parser_.quoted != 0 ? kUnbalancedQuote : nullptr;
@@ -62,6 +62,13 @@ class RowParser {
   std::vector<SheetRow> take_rows() { return std::move(rows_); }
 
  private:
+  // Whether `row` is the line below the header of a Markdown table, such as "--- | :---:".
+  static bool is_markdown_rule(const SheetRow& row) {
+    return std::ranges::all_of(row.cells, [](const std::string& cell) {
+      return cell.empty() || (cell.find("---") != cell.npos && cell.find_first_not_of("-:| ") == cell.npos);
+    });
+  }
+
   bool is_whole_row(std::string_view line) const {
     RowParser parser(separator_);
     return parser.parse_line(line) && parser.parser_.quoted == 0;
@@ -126,6 +133,15 @@ std::vector<SheetRow> parse_all_rows(std::string_view text, char separator, cons
 }
 
 size_t count_filled_cells(const SheetRow& row) { return row.cells.size() - std::ranges::count(row.cells, ""); }
+
+bool is_comment_among_data(const SheetRow& row, size_t column_count) {
+  const std::string& text = row.cells[0];
+  if (!text.starts_with('#')) return false;
+  const bool is_padded_comment = text.starts_with("# ") || text.starts_with("##") || text == "#";
+  if (column_count > 1 && count_filled_cells(row) == 1 && (row.cells.size() < column_count || is_padded_comment))
+    return true;
+  reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"", quote_text(text));
+}
 
 bool has_number(const SheetRow& row) {
   return std::ranges::any_of(row.cells, [](const std::string& cell) {

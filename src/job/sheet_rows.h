@@ -23,6 +23,8 @@ std::vector<SheetRow> parse_all_rows(std::string_view text, char separator, cons
 
 size_t count_filled_cells(const SheetRow& row);
 bool has_number(const SheetRow& row);
+// Throws JobError if `row` starts with "#", and may be either a comment or data of a table with `column_count` columns.
+bool is_comment_among_data(const SheetRow& row, size_t column_count);
 SheetRow select_cells(const SheetRow& row, const std::vector<size_t>& positions);
 
 // Returns the positions of the columns that have a name. Throws JobError.

@@ -102,5 +102,14 @@ TEST_F(SheetReadingTest, TableWithoutHeaderKeepsEveryValue) {
   EXPECT_EQ(read_variables("G1\tgene_id \"G1\"; name \"A\";\n", kList), "sample=G1");
 }
 
+TEST_F(SheetReadingTest, CommentOrMarkdownRuleIsNoSample) {
+  constexpr std::string_view kList = ", header = false, columns = ['sample']";
+  for (const std::string line : {"  # batch 2, lane 1", R"("# batch 2, ""new""",)", "---", "|:---:|"})
+    EXPECT_EQ(read_variables("S1\n" + line + "\nS2\n", kList), "sample=S1 / sample=S2") << line;
+  for (const std::string line : {"  #S3", "\"#S3\""})
+    EXPECT_THAT(read_variables("S1\n" + line + "\nS2\n", kList), HasSubstr("s.csv:2: the row starts with \"#S3\""));
+  EXPECT_EQ(read_variables("| sample | sex |\n| --- | :---: |\n| S1 | --- |\n", ""), "sample=S1 sex=---");
+}
+
 }  // namespace
 }  // namespace handoff
