@@ -15,7 +15,7 @@ from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any, Literal
 
-from handoff.job import Job, _to_argument_list, _to_text
+from handoff.job import Job, _resolve_path, _to_argument_list, _to_text
 
 PathArgument = str | os.PathLike[str]
 
@@ -87,56 +87,73 @@ def _format_option(name: str, value: object) -> list[str]:
     return [] if value is None else [name, str(value)]
 
 
+def _format_names_option(name: str, names: str | Iterable[str] | None) -> list[str]:
+    if names is None or isinstance(names, str):
+        return _format_option(name, names)
+    return _format_option(name, ",".join(names) or None)
+
+
 def _format_toml_string(value: object) -> str:
     return json.dumps(_to_text(value), ensure_ascii=False).replace("\x7f", "\\u007f")
 
 
-def _format_toml_value(value: object, key: list[str], is_toml_job: bool) -> str:
+def _is_toml_job(job: Job | PathArgument) -> bool:
+    return not isinstance(job, Job) and Path(os.fsdecode(job)).suffix.lower() not in (".jsonl", ".ndjson", ".json")
+
+
+def _format_toml_value(value: object, key: list[str], job: Job | PathArgument) -> str:
     """`key` has the parts of the value's key. A path stands for one file: it is neither shell text nor a pattern."""
     if len(key) == 3 and key[0] == "tasks" and key[2] in ("command", "wrapper"):
         value = _to_argument_list(value)
+    if isinstance(job, Job) and key[0] in ("files", "external", "container"):
+        value = _resolve_path(os.fsdecode(value) if isinstance(value, bytes) else value)
     if isinstance(value, Mapping):
         members = (
-            f"{_format_toml_string(name)} = {_format_toml_value(member, [*key, name], is_toml_job)}"
+            f"{_format_toml_string(name)} = {_format_toml_value(member, [*key, name], job)}"
             for name, member in value.items()
         )
         return "{" + ", ".join(members) + "}"
     if isinstance(value, (list, tuple)):
-        return "[" + ", ".join(_format_toml_value(element, [*key, ""], is_toml_job) for element in value) + "]"
+        return "[" + ", ".join(_format_toml_value(element, [*key, ""], job) for element in value) + "]"
     if isinstance(value, os.PathLike):
         value = _to_text(_to_absolute_path(value))
-        if key[0] in ("files", "external") and is_toml_job:
+        if key[0] in ("files", "external") and _is_toml_job(job):
             value = value.replace("{", "{{").replace("}", "}}")
     return _format_toml_string(value) if isinstance(value, str | bytes) else json.dumps(value)
 
 
-def _format_override(job_path: Path, key: str, value: object) -> str:
+def _format_override(job: Job | PathArgument, key: str, value: object) -> str:
     parts = [part.strip("\"'") for part in re.findall(r""""[^"]*"|'[^']*'|[^.\s]+""", key)] or [""]
-    is_toml_job = job_path.suffix.lower() not in (".jsonl", ".ndjson", ".json")
-    return f"--set={key}={_format_toml_value(value, parts, is_toml_job)}"
+    return f"--set={key}={_format_toml_value(value, parts, job)}"
 
 
-def _format_job_options(job_path: Path, overrides: Mapping[str, object] | None, only: str | Iterable[str]) -> list[str]:
-    options = [_format_override(job_path, key, value) for key, value in (overrides or {}).items()]
+def _format_job_options(
+    job: Job | PathArgument, overrides: Mapping[str, object] | None, only: str | Iterable[str]
+) -> list[str]:
+    options = [_format_override(job, key, value) for key, value in (overrides or {}).items()]
     return options + [f"--only={name}" for name in ([only] if isinstance(only, str) else only)]
 
 
 def _format_results_options(
     results_directory: PathArgument | None,
     resume: bool = False,
-    ignore_env: str | None = None,
-    rerun_env: str | None = None,
+    ignore_env: str | Iterable[str] | None = None,
+    rerun_env: str | Iterable[str] | None = None,
     verify: bool = False,
     discard_replaced: bool = False,
 ) -> list[str]:
     options = _format_option("--results", None if results_directory is None else os.fsdecode(results_directory))
     flags = {"--resume": resume, "--verify": verify, "--discard-replaced": discard_replaced}
     options += [flag for flag, is_set in flags.items() if is_set]
-    return options + _format_option("--ignore-env", ignore_env) + _format_option("--rerun-env", rerun_env)
+    return options + _format_names_option("--ignore-env", ignore_env) + _format_names_option("--rerun-env", rerun_env)
 
 
-def _format_entry_options(keep_external: str | None, rerun_external: str | None) -> list[str]:
-    return _format_option("--keep-external", keep_external) + _format_option("--rerun-external", rerun_external)
+def _format_entry_options(
+    keep_external: str | Iterable[str] | None, rerun_external: str | Iterable[str] | None
+) -> list[str]:
+    return _format_names_option("--keep-external", keep_external) + _format_names_option(
+        "--rerun-external", rerun_external
+    )
 
 
 def _issue_warning(message: str, *, can_raise: bool) -> None:
@@ -165,7 +182,7 @@ class Client:
     ) -> dict[str, Any]:
         """Returns the output of `handoff validate --json`. Needs no scheduler."""
         with _open_job_file(job) as path:
-            return self._run_json_command("validate", str(path), *_format_job_options(path, overrides, only))
+            return self._run_json_command("validate", str(path), *_format_job_options(job, overrides, only))
 
     def submit_job(
         self,
@@ -175,10 +192,10 @@ class Client:
         resume: bool = False,
         verify: bool = False,
         discard_replaced: bool = False,
-        ignore_env: str | None = None,
-        rerun_env: str | None = None,
-        keep_external: str | None = None,
-        rerun_external: str | None = None,
+        ignore_env: str | Iterable[str] | None = None,
+        rerun_env: str | Iterable[str] | None = None,
+        keep_external: str | Iterable[str] | None = None,
+        rerun_external: str | Iterable[str] | None = None,
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
     ) -> int:
@@ -186,7 +203,7 @@ class Client:
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env, verify, discard_replaced)
         options += _format_entry_options(keep_external, rerun_external)
         with _open_job_file(job) as path:
-            return int(self._run_command("submit", str(path), *options, *_format_job_options(path, overrides, only)))
+            return int(self._run_command("submit", str(path), *options, *_format_job_options(job, overrides, only)))
 
     def run_job(
         self,
@@ -196,10 +213,10 @@ class Client:
         resume: bool = False,
         verify: bool = False,
         discard_replaced: bool = False,
-        ignore_env: str | None = None,
-        rerun_env: str | None = None,
-        keep_external: str | None = None,
-        rerun_external: str | None = None,
+        ignore_env: str | Iterable[str] | None = None,
+        rerun_env: str | Iterable[str] | None = None,
+        keep_external: str | Iterable[str] | None = None,
+        rerun_external: str | Iterable[str] | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
@@ -209,7 +226,7 @@ class Client:
         options += _format_entry_options(keep_external, rerun_external)
         options += _format_option("--local", local_worker_count)
         with _open_job_file(job) as path:
-            return self._finish_job("run", str(path), *options, *_format_job_options(path, overrides, only))
+            return self._finish_job("run", str(path), *options, *_format_job_options(job, overrides, only))
 
     def plan_resume(
         self,
@@ -217,10 +234,10 @@ class Client:
         results_directory: PathArgument,
         *,
         verify: bool = False,
-        ignore_env: str | None = None,
-        rerun_env: str | None = None,
-        keep_external: str | None = None,
-        rerun_external: str | None = None,
+        ignore_env: str | Iterable[str] | None = None,
+        rerun_env: str | Iterable[str] | None = None,
+        keep_external: str | Iterable[str] | None = None,
+        rerun_external: str | Iterable[str] | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
         only: str | Iterable[str] = (),
@@ -229,7 +246,7 @@ class Client:
         with _open_job_file(job) as path:
             options = _format_results_options(results_directory, True, ignore_env, rerun_env, verify)
             options += _format_entry_options(keep_external, rerun_external)
-            options += _format_option("--local", local_worker_count) + _format_job_options(path, overrides, only)
+            options += _format_option("--local", local_worker_count) + _format_job_options(job, overrides, only)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}
 
@@ -283,7 +300,7 @@ class Client:
         ]
         with _open_job_file(job) as path:
             self._run_command(
-                "reproduce", *options, *_format_job_options(path, overrides, ()), "--", str(path), task_name
+                "reproduce", *options, *_format_job_options(job, overrides, ()), "--", str(path), task_name
             )
         return target / "run"
 

@@ -69,11 +69,11 @@ def _to_argument_list(command: object) -> object:
     return [command] if isinstance(command, os.PathLike) else command
 
 
-def _resolve_image(image: object) -> object:
+def _resolve_path(value: object) -> object:
     """Makes a path absolute, because the job file is written to another directory."""
-    if isinstance(image, os.PathLike) or (isinstance(image, str) and image and "://" not in image):
-        return Path(os.fsdecode(image)).absolute()
-    return image
+    if isinstance(value, os.PathLike) or (isinstance(value, str) and value and "://" not in value):
+        return Path(os.fsdecode(value)).absolute()
+    return value
 
 
 def _convert_arguments(owner: str, arguments: Mapping[str, Any]) -> dict[str, Any]:
@@ -130,7 +130,7 @@ class Job:
             "hold_on_failure": hold_on_failure,
             "env": env,
             "store": store,
-            "container": _resolve_image(container),
+            "container": _resolve_path(container),
             "speculate": speculate,
             "constant_directory": constant_directory,
         }
@@ -206,7 +206,7 @@ class Job:
             "env": env,
             "rerun": rerun,
             "wrapper": _to_argument_list(wrapper),
-            "container": _resolve_image(container),
+            "container": _resolve_path(container),
             "keep_logs": keep_logs,
             "copy_inputs": copy_inputs,
             "constant_directory": constant_directory,
