@@ -19,7 +19,7 @@ Cases that needed care:
   are therefore compared with those of the staged file.
 - On a file system with whole seconds, a file that was modified in the last two gets no version.
 - A resume that dates a kept result changes its version. It records the new one, or touching a reference would cost a full read.
-- A write through an existing memory mapping, or a failing disk, changes no version. `--verify` finds it, and revokes the
+- A write through a memory mapping on tmpfs ([elsewhere it does](bug-mapped-write-keeps-modified-result.md)), or a failing disk, changes no version. `--verify` finds it, and revokes the
   version, so that the result stays outdated if that resume fails.
 
 ## Measurements

@@ -1,5 +1,7 @@
 #include "client/file_version.h"
 
+#include <unistd.h>
+
 #include <ctime>
 
 #include "base/checksum.h"
@@ -52,6 +54,18 @@ std::optional<FileVersion> read_file_version(const fs::path& path) {
   version.modified_at_ns = get_modification_time(status);
   version.stamp = add_entry(path, path, status, &version) ? (version.stamp + version.write_stamp) | 1 : 0;
   return version;
+}
+
+void flush_dirty_pages(const fs::path& path) {
+  const auto flush_file = [](const fs::directory_entry& entry) {
+    if (std::error_code error; !entry.is_regular_file(error)) return;
+    const absl::StatusOr<FileDescriptor> file = open_file(entry.path(), O_RDONLY | O_NONBLOCK);
+    if (file.ok()) ::fdatasync(file->get());
+  };
+  std::error_code error;
+  flush_file(fs::directory_entry(path, error));
+  for (fs::recursive_directory_iterator entry(path, error); entry != end(entry); entry.increment(error))
+    flush_file(*entry);
 }
 
 }  // namespace handoff

@@ -20,4 +20,8 @@ struct FileVersion : ResultStamp {
 // `path` itself if it is a symbolic link. Returns nothing unless it is a regular file or a directory.
 std::optional<FileVersion> read_file_version(const std::filesystem::path& path);
 
+// Writes the dirty pages of `path` and of the files below it. Only a write to a clean page of a shared mapping changes
+// the times, so this must precede a read whose checksum is recorded for a version.
+void flush_dirty_pages(const std::filesystem::path& path);
+
 }  // namespace handoff

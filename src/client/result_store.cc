@@ -47,6 +47,8 @@ absl::StatusOr<std::vector<bool>> DirectoryStore::compare_contents(const std::ve
   std::vector<std::string> locations;
   locations.reserve(paths.size());
   for (const std::string& path : paths) locations.push_back(directory_ / path);
+  run_in_parallel(paths.size(), count_metadata_threads(paths.size()),
+                  [&](size_t index) { flush_dirty_pages(locations[index]); });
   const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(locations);
   std::vector<bool> matches(paths.size());
   for (size_t index = 0; index < paths.size(); ++index)

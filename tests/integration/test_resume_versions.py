@@ -68,6 +68,30 @@ def test_write_that_keeps_the_size_and_the_modification_time_is_noticed(cluster,
     assert path.read_text().startswith("y")
 
 
+def does_flush_expose_mapped_write(path):
+    """Whether a mapped write after fdatasync changes the times, which it does not on tmpfs."""
+    path.write_text("x")
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = ord("y")
+        os.utime(path, (1, 1))
+        os.fdatasync(file)
+        mapping[0] = ord("z")
+    return path.stat().st_mtime != 1
+
+
+def test_second_write_to_a_mapped_page_is_noticed(cluster, job, results, tmp_path):
+    if not does_flush_expose_mapped_write(tmp_path / "probe"):
+        pytest.skip("the file system of tmp_path does not write pages back")
+    path = get_data_path(results)
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = ord("y")
+        os.utime(path)
+        assert "0 remain" in resume(cluster, job, results)
+        mapping[0] = ord("n")
+    assert "1 remain" in resume(cluster, job, results)
+    assert path.read_text().startswith("y")
+
+
 @pytest.fixture
 def tmpfs_results():
     """A results directory whose dirty pages are never written back."""
