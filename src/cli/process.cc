@@ -5,11 +5,21 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/signal_filter.h"
+
 namespace handoff {
 namespace {
 
 // Ends the thread of an InterruptHandler. Its default action is to be ignored.
 constexpr int kWakeSignal = SIGURG;
+
+// Returns the next of the blocked `signals` that `filter` accepts.
+int wait_for_signal(const sigset_t& signals, SignalFilter& filter) {
+  siginfo_t signal{};
+  while (sigwaitinfo(&signals, &signal) < 0 || !filter.accept_signal(get_time_us(), signal.si_signo, signal.si_code)) {
+  }
+  return signal.si_signo;
+}
 
 }  // namespace
 
@@ -39,12 +49,16 @@ InterruptHandler::InterruptHandler(std::function<int(int signal_number)> handler
   sigemptyset(&signals);
   for (const int signal_number : {SIGINT, SIGTERM, kWakeSignal}) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  thread_ = std::thread([signals, handler = std::move(handler)] {
-    int signal_number = kWakeSignal;
-    sigwait(&signals, &signal_number);
+  thread_ = std::thread([signals, handler = std::move(handler)]() mutable {
+    SignalFilter filter;
+    const int signal_number = wait_for_signal(signals, filter);
     if (signal_number == kWakeSignal) return;
     // A second signal ends the process even if the handler blocks.
-    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+    std::thread([signals, filter]() mutable {
+      sigdelset(&signals, kWakeSignal);
+      raise(wait_for_signal(signals, filter));
+      pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+    }).detach();
     _exit(handler(signal_number));
   });
 }

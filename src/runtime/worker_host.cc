@@ -76,7 +76,8 @@ void WorkerHost::wait_for_signals() {
         attempts_->handle_lease_breaks();
       } else {
         attempts_->record_worker_signal();
-        handle_event(DrainRequested{.is_hangup = signal.ssi_signo == SIGHUP});
+        if (signal_filter_.accept_signal(get_time_us(), static_cast<int>(signal.ssi_signo), signal.ssi_code))
+          handle_event(DrainRequested{});
       }
     }
     wait_for_signals();

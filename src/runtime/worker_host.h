@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/signal_filter.h"
 #include "discovery/scheduler_locator.h"
 #include "net/access_file.h"
 #include "net/connection.h"
@@ -77,6 +78,7 @@ class WorkerHost {
   std::shared_ptr<Connection> connection_;
   std::string last_connection_error_;
   asio::posix::stream_descriptor signals_;
+  SignalFilter signal_filter_;
   asio::posix::stream_descriptor supervisor_socket_;
   std::optional<TimeLimitFollower> time_limit_follower_;
   asio::steady_timer timer_;
