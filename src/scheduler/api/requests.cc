@@ -152,6 +152,7 @@ void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::Cli
       draining->set_index(worker.index);
       draining->set_loss_count(worker.record.loss_count());
     };
+    std::vector<const WorkerEntry*> departed_holders;
     const WorkerEntry* departed = nullptr;  // A lost one if any, because the name does not tell which is meant.
     for (WorkerIndex index = 0; index < view_.get_worker_count(); ++index) {
       const WorkerEntry& worker = view_.get_worker(index);
@@ -159,8 +160,9 @@ void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::Cli
       if (worker.is_live()) {
         core_.drain_worker(index, kill_after_ms);
         add_worker(worker);
-      } else if (!worker.record.is_replaced() && (departed == nullptr || departed->record.is_drained())) {
-        departed = &worker;
+      } else if (!worker.record.is_replaced()) {
+        if (departed == nullptr || departed->record.is_drained()) departed = &worker;
+        if (worker.record.may_have_replicas()) departed_holders.push_back(&worker);
       }
     }
     if (workers.empty() && departed == nullptr)
@@ -169,7 +171,8 @@ void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::Cli
       return reply->set_error(
           fmt::format("worker {} is lost, so it cannot be drained; repeat the command if it returns", request.name()));
     }
-    if (workers.empty()) add_worker(*departed);
+    if (workers.empty() && departed_holders.empty()) add_worker(*departed);
+    for (const WorkerEntry* holder : departed_holders) add_worker(*holder);
   }
   for (const pb::DrainingWorker& draining : workers) {
     if (draining.index() >= view_.get_worker_count())
