@@ -72,8 +72,8 @@ TEST(JobGraphTest, RejectsTruncatedOrDamagedBytesAndOtherVersions) {
     EXPECT_FALSE(JobGraph::parse(damaged).ok()) << offset;
   }
   std::string next_version = bytes;
-  next_version[8] = 6;
-  EXPECT_THAT(get_message(JobGraph::parse(next_version).status()), HasSubstr("format version 6"));
+  next_version[8] = 7;
+  EXPECT_THAT(get_message(JobGraph::parse(next_version).status()), HasSubstr("format version 7"));
 }
 
 TEST(JobGraphTest, MutatedGraphWithValidChecksumIsRejectedOrConsistent) {
