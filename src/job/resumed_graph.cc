@@ -203,9 +203,16 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_p
 uint64_t hash_job_definition(const JobGraph& graph) {
   const GraphData& data = graph.get_data();
   uint64_t external_hash = 0;
-  for (TaskIndex task = 0; task < data.tasks.size() && !data.external_records.empty(); ++task) {
-    for (const uint32_t index : data.get_external_inputs(task))
-      external_hash += mix_bits(hash_external_input(data, data.external_records[index], 0) + task);
+  if (!data.external_records.empty()) {
+    // The encoding then has no fingerprints, so those without the versions replace them.
+    graph.recompute_fingerprints([&](TaskIndex task, uint64_t base_fingerprint) {
+      std::vector<uint64_t> hashes;
+      for (const uint32_t index : data.get_external_inputs(task))
+        hashes.push_back(hash_external_input(data, data.external_records[index], /*version_hash=*/0));
+      const uint64_t fingerprint = add_external_hashes(base_fingerprint, hashes);
+      external_hash += mix_bits(fingerprint + task);
+      return fingerprint;
+    });
   }
   // Version 3 of the encoding lacks these flags. The fingerprints cover the other later fields of a template.
   for (size_t index = 0; index < data.templates.size(); ++index) {

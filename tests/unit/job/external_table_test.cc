@@ -73,6 +73,36 @@ TEST_F(ExternalTableTest, VersionChangesFingerprintsButNotTheDefinition) {
   EXPECT_NE(hash_job_definition(*graph_), definition);
 }
 
+TEST_F(ExternalTableTest, EachFieldOfAFingerprintChangesTheDefinition) {
+  write_text("old.sif", "old");
+  write_text("new.sif", "newer");
+  // The other steps have each value, so that no change adds a string.
+  const std::string head = R"(external = {db = "db", other = "A1"}
+files = {f = "A2", g = "B1"}
+tasks.gate = {optional_outputs = ["p", "q"], container = "old.sif", inputs = ["external/*", "files/*"], command = "x"}
+tasks.other = {outputs = ["o", "p"], container = "new.sif", env.A = "1", command = "y"}
+[tasks.call]
+)";
+  const std::vector<Strings> alternatives = {
+      {"command = 'x'", "command = 'y'"},
+      {"container = 'old.sif'", "container = 'new.sif'", "container = false"},
+      {"", "env.A = '1'"},
+      {"", "background = 'kill'"},
+      {"outputs = 'o'", "outputs = 'p'", "optional_outputs = 'o'"},
+      {"inputs = ['gate/*']", "inputs = ['gate/p', 'gate/q']", "optional_inputs = ['gate/*']",
+       "inputs = ['gate/*', 'files/f']", "inputs = ['gate/*', 'files/g']", "inputs = ['gate/*', 'external/db']",
+       "inputs = ['gate/*', 'external/other']"}};
+  std::map<uint64_t, std::string> jobs_by_definition;
+  for (const Strings& changed_lines : alternatives) {
+    for (const std::string& changed_line : changed_lines) {
+      std::string job;
+      for (const Strings& lines : alternatives) job += (&lines == &changed_lines ? changed_line : lines[0]) + "\n";
+      load_job("job.toml", head + job);
+      EXPECT_EQ(jobs_by_definition.try_emplace(hash_job_definition(*graph_), job).first->second, job);
+    }
+  }
+}
+
 TEST_F(ExternalTableTest, EmptyTableChangesNothingAndTheNameStaysUsable) {
   const std::string job = R"(tasks.external = {outputs = "o", command = "x"}
 tasks.b = {inputs = "external/o", command = "x"})";
