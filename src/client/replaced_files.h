@@ -25,6 +25,7 @@ class ReplacedFiles {
   // Lets the delivery discard what is at `path` if that has one of `contents` and stays unchanged. Reads it unless its
   // type or size shows a difference.
   void allow_discard(const std::string& path, std::span<const ObjectContent> contents);
+  bool is_discard_allowed(const std::string& path) const { return discardable_stamps_.contains(path); }
 
   // Renames what is at `path` to .handoff/replaced/TOKEN/PATH, unless it may be discarded. If that path is taken, TOKEN
   // gets the suffix .1, .2 and so on.

@@ -180,7 +180,8 @@ absl::Status ResultDirectory::rename_result(const StagedResult& result) const {
   return make_errno_status(errno, "cannot write " + target.string());
 }
 
-// The bytes that a delivery brings are not lost, and a rerun makes the job's own earlier delivery obsolete.
+// The bytes that a delivery brings are not lost, and a rerun makes the job's own earlier delivery obsolete, unless that
+// has replaced the same bytes without a backup.
 void ResultDirectory::find_discardable_files(std::span<const StagedResult> results,
                                              ReplacedFiles* replaced_files) const {
   run_in_parallel(results.size(), count_metadata_threads(results.size()), [&](size_t index) {
@@ -188,7 +189,8 @@ void ResultDirectory::find_discardable_files(std::span<const StagedResult> resul
     if (result.record.content.is_absent) return;
     std::vector<ObjectContent> contents = {result.record.content};
     const auto record = manifest_->results.find(result.path);
-    if (record != manifest_->results.end() && record->second.job.matches(job_))
+    if (record != manifest_->results.end() && record->second.job.matches(job_) &&
+        created_path_hashes_.contains(hash_bytes(result.path).low))
       contents.push_back(record->second.content);
     if (is_safe_relative_path(result.path)) replaced_files->allow_discard(result.path, contents);
   });
@@ -249,6 +251,9 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
   {
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
     HANDOFF_RETURN_IF_ERROR(replace_targets(results, target_directories, &replaced_files));
+  }
+  for (const StagedResult& result : results) {
+    if (!replaced_files.is_discard_allowed(result.path)) created_path_hashes_.insert(hash_bytes(result.path).low);
   }
   return sync_paths(target_directories);
 }

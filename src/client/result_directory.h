@@ -97,6 +97,8 @@ class ResultDirectory {
   JobKey job_;
   std::shared_ptr<Manifest> manifest_;
   DigestTracker digest_tracker_;
+  // Of the results whose bytes this collector has brought, as opposed to those that were at their paths already.
+  absl::flat_hash_set<uint64_t> created_path_hashes_;
   bool discards_replaced_ = false;
   bool has_kept_results_ = false;
 };

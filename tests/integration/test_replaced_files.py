@@ -5,7 +5,7 @@ import stat
 import struct
 
 import pytest
-from harness import read_tree, wait_until
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
 from test_resume_lineage import make_task, resume
 
 DEFAULT_ACL_NAME = "system.posix_acl_default"
@@ -154,3 +154,24 @@ def test_result_gets_the_permissions_of_a_copy(cluster, results, setting, case):
     for name, copy_name in {"x": "file", "tree": "copy", "tree/x": "copy/file"}.items():
         assert read_permissions(results / "t" / name) == read_permissions(results / "t" / copy_name), name
     assert (results / ".handoff").stat().st_mode & 0o777 == 0o700
+
+
+def test_takeover_keeps_a_backup_of_a_result_that_it_has_delivered_again(cluster, results, tmp_path):
+    """The takeover delivers `x` again with its bytes, and then reruns the task for the deleted `y`."""
+    gate = tmp_path / "gate"
+    command = f"[ $HANDOFF_JOB_ID = 1 ] || {{ {make_wait_command(gate)}; }}; echo $HANDOFF_JOB_ID > out/x; touch out/y"
+    assemble = make_task("assemble", command, outputs=["x", "y"], results=["x", "y"])
+
+    def write_job(annotate_command):
+        annotate = make_task("annotate", f"{annotate_command} out/x", ["assemble/x"])
+        return cluster.write_job([{"hold_on_failure": "1h"}, assemble, annotate])
+
+    resume(cluster, write_job("false"), results, exit_code=1)
+    (results / "assemble/y").unlink()
+    earlier_inode = (results / "assemble/x").stat().st_ino
+    run = cluster.spawn("run", "run", write_job("cp in/assemble/x"), "--results", results, "--resume")
+    wait_until(lambda: (results / "assemble/x").stat().st_ino != earlier_inode, "the takeover has delivered x")
+    gate.touch()
+    assert run.wait(TIMEOUT_SECONDS) == 0
+    assert read_tree(results)["assemble/x"] == "2\n"
+    assert ("assemble/x", "1\n") in read_backups(results)

@@ -1,0 +1,17 @@
+# A rerun destroyed the result of an earlier job without a backup
+
+**Found by:** A tester, which is a model: `takeover_replaces_result_without_backup`.
+
+**Symptom:** After the resume of a held job, an intact result had other bytes, and `.handoff/replaced` lacked the earlier ones.
+
+**Cause:** The takeover delivered the same bytes again, which needs no backup and made the file the new job's own. A rerun then discarded it as
+an obsolete delivery of that job. A worker loss after any identical delivery did the same.
+
+**Fix:** A collector discards only a delivery whose bytes it has brought to that path itself.
+
+**Test:** `test_takeover_keeps_a_backup_of_a_result_that_it_has_delivered_again`.
+
+**Rejected:** Comparing with the previous line of the manifest misses an unrecorded file that has the same bytes. Never discarding would fill
+the directory with the attempts of each rollback.
+
+**Cost:** 8 bytes of memory per result. After a restart of the collector, a rerun leaves a backup of the job's own earlier delivery.
