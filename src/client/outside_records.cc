@@ -82,6 +82,9 @@ void OutsideRecords::parse_line(Fields fields) {
     for (size_t offset = 0; offset + 1 < numbers.size(); offset += 2) versions[numbers[offset]] = numbers[offset + 1];
   } else if (kind == "listings" && fields.size() == 3) {
     for (const uint64_t hash : parse_numbers(fields[1])) listings.insert(hash);
+  } else if (uint64_t value = 0;
+             kind == "layout" && fields.size() == 4 && parse_key() && absl::SimpleHexAtoi(fields[2], &value)) {
+    layouts[key] = value;
   } else if (uint64_t base_fingerprint = 0; kind == "declared" && fields.size() == 5 && parse_key() &&
                                             absl::SimpleHexAtoi(fields[2], &base_fingerprint)) {
     declarations[key] = {base_fingerprint, parse_numbers(fields[3])};

@@ -61,6 +61,7 @@ struct OutsideRecords {
   absl::flat_hash_map<uint64_t, uint64_t> versions;         // The last ExternalRecord::version_hash by path_hash.
   absl::flat_hash_set<uint64_t> listings;                   // As in GraphData::external_listings.
   absl::flat_hash_map<uint64_t, Declaration> declarations;  // By fingerprint.
+  absl::flat_hash_map<uint64_t, uint64_t> layouts;          // See input_layouts.h.
 
   // Ignores a line of another kind. `fields` includes the end field.
   void parse_line(std::span<const absl::string_view> fields);

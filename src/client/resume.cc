@@ -11,6 +11,7 @@
 #include "client/definition_log.h"
 #include "client/external_checks.h"
 #include "client/external_fingerprints.h"
+#include "client/input_layouts.h"
 #include "client/metadata_calls.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
@@ -263,6 +264,7 @@ absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStor
   const pb::OutsideState state = list_outside_state(resumed.job.graph->get_data());
   return store.append_lines(manifest, [&] {
     std::string lines = format_choice_lines(resumed.choices, *manifest) + resumed.declarations.lines +
+                        format_layout_lines(resumed.job, *manifest) +
                         manifest->outside.format_submit_lines(token, now_ns, state) + resumed.held_environment_line +
                         format_supplied_lines(token, resumed.supplied_tasks);
     if (!resumed.kept_indexes.empty()) {

@@ -459,7 +459,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
     if (const auto problem = find_summary_problem(*graph, *task)) reject_at(get_location(*task), "{}", *problem);
   }
   const std::vector<const File*> used_files = list_used_files(*graph);
-  CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
+  CompiledJob job{.graph = graph, .warnings = std::move(warnings_), .input_layouts = std::move(input_layouts_)};
   if (suggestion_format_) job.external_suggestion = suggest_external_table(*graph, *suggestion_format_);
   add_uploads(used_files, graph.get(), &job);
   for (const File& file : files_) {

@@ -1,4 +1,5 @@
 #include "job/input_matcher.h"
+#include "base/checksum.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -56,6 +57,11 @@ PatternKind classify_pattern(const NamePattern& input, const ExpandedArray& prod
   return !is_declared ? PatternKind::kReference : is_reference ? PatternKind::kBoth : PatternKind::kDeclared;
 }
 
+void assign_axis_values(const MatchContext& context, TaskIndex task, Assignment* assignment) {
+  const auto values = context.builder.get_data().get_axis_values(task);
+  for (size_t index = 0; index < values.size(); ++index) (*assignment)[context.consumer.axes[index]] = values[index];
+}
+
 // One InputElement, for one producer. A match has two steps: the consumer's axes select the placeholders of the
 // bindings, and then its InputScope and the bindings select the producer's axes and the placeholders of the output
 // name.
@@ -99,7 +105,8 @@ class InputMatcher {
     }
     for (size_t index = 0; index < producer.axes.size(); ++index) {
       const AxisId axis = producer.axes[index];
-      if (!contains_axis(scope_.matched_axes, axis) && !is_row_attribute(axis)) mask_ |= 1 << index;
+      if (contains_axis(scope_.matched_axes, axis)) continue;
+      if (!is_row_attribute(axis) || !has_unique_values(axis)) mask_ |= 1 << index;
     }
   }
 
@@ -110,6 +117,19 @@ class InputMatcher {
   bool is_file() const { return kind_ != ProducerKind::kTasks; }
   bool is_last_of_element() const { return kind_ != ProducerKind::kAnyFile || &producer_ == &section_->entries.back(); }
   std::string_view get_directory() const { return is_file() ? section_->name : producer_.name; }
+
+  // Passes the builder each column whose directory depends on the rows of the consumer's other tasks.
+  void add_layouts(uint64_t command_hash) const {
+    for (size_t index = 0; index < producer_.axes.size(); ++index) {
+      const AxisId axis = producer_.axes[index];
+      if (contains_axis(scope_.matched_axes, axis) || !is_row_attribute(axis)) continue;
+      const bool has_directory = (mask_ >> index & 1) != 0;
+      context_.builder.add_input_layout({std::string(context_.consumer.name),
+                                         fmt::format("{}/{}", section_->name, producer_.name),
+                                         std::string(context_.space.get_name(axis)), command_hash, has_directory,
+                                         has_directory ? find_gathering_task(axis) : ""});
+    }
+  }
 
   // Whether the consumer's `condition` affects the matches.
   bool uses_condition(const RowCondition& condition) const {
@@ -289,14 +309,31 @@ class InputMatcher {
     }
   }
 
-  // Whether `axis` is a column such as a file's path, which the consumer's row determines and no array varies over.
+  // Whether `axis` is a column such as a file's path, which is in the consumer's rows and no array varies over.
   bool is_row_attribute(AxisId axis) const {
     const auto is_used = [&](const ExpandedArray& array) { return contains_axis(array.axes, axis); };
+    return is_file() && !has_brackets_ && std::ranges::none_of(context_.arrays.tasks, is_used) &&
+           !context_.space.select_related(bound_axes_, {axis}).empty();
+  }
+
+  Selection select_attribute(AxisId axis) const {
     RowFilter filter = scope_.filter;
     std::ranges::copy(producer_.filter, std::back_inserter(filter));  // A row with an empty cell has no file.
-    return is_file() && !has_brackets_ && std::ranges::none_of(context_.arrays.tasks, is_used) &&
-           !context_.space.select_related(bound_axes_, {axis}).empty() &&
-           Selection(context_.space, bound_axes_, {axis}, filter).is_unique();
+    return Selection(context_.space, bound_axes_, {axis}, filter);
+  }
+
+  bool has_unique_values(AxisId axis) const { return select_attribute(axis).is_unique(); }
+
+  // Returns the name of a consumer that has several values of `axis`, or an empty string.
+  std::string find_gathering_task(AxisId axis) const {
+    const Selection selection = select_attribute(axis);
+    Assignment assignment(context_.space.get_axis_count());
+    for (uint32_t index = 0; index < context_.consumer.task_count; ++index) {
+      const TaskIndex task = context_.consumer.first_task + index;
+      assign_axis_values(context_, task, &assignment);
+      if (selection.count_matches(assignment) > 1) return context_.builder.get_data().get_task_name(task);
+    }
+    return "";
   }
 
   template <typename Function>
@@ -551,11 +588,6 @@ class InputRecorder {
   std::vector<Call> calls_;
 };
 
-void assign_axis_values(const MatchContext& context, TaskIndex task, Assignment* assignment) {
-  const auto values = context.builder.get_data().get_axis_values(task);
-  for (size_t index = 0; index < values.size(); ++index) (*assignment)[context.consumer.axes[index]] = values[index];
-}
-
 // All inputs of the tasks of one array. Each thread needs a copy of its own.
 struct ArrayMatcher {
   const MatchContext& context;
@@ -664,9 +696,12 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
   } else {
     array.match_tasks(boundaries.front(), boundaries.back(), builder);
   }
+  uint64_t command_hash = hash_bytes(keys->command.arguments).low;
+  for (const AxisId axis : consumer.axes) command_hash = mix_bits(command_hash) + hash_bytes(space.get_name(axis)).low;
   for (size_t index = 0; index < array.matchers.size(); ++index) {
     const InputMatcher& matcher = array.matchers[index];
     matcher.check_names_known();
+    matcher.add_layouts(command_hash);
     if (array.has_matched[index] || matcher.is_file() || consumer.task_count == 0) continue;
     const InputElement& element = matcher.get_element();
     keys->warnings.push_back(

@@ -16,6 +16,16 @@
 
 namespace handoff {
 
+// An input of a step whose paths have a directory for a column only if some task has several values of that column.
+struct InputLayout {
+  std::string step;
+  std::string entry;  // Such as files/reads.
+  std::string column;
+  uint64_t command_hash = 0;  // Also of the names in `for`.
+  bool has_directory = false;
+  std::string gathering_task;  // With `has_directory`, one that has several values, if that is known.
+};
+
 struct CompiledJob {
   std::shared_ptr<const JobGraph> graph;
   // The local file or directory of each [files] object that has consumers.
@@ -24,6 +34,7 @@ struct CompiledJob {
   std::vector<std::string> warnings;
   // Unless it is empty, the job has paths or URLs but no [external] table, and this says what to add.
   std::string external_suggestion;
+  std::vector<InputLayout> input_layouts;
   bool has_resolved_fingerprints = false;  // By resolve_fingerprints.
   // Set by select_arrays: the graph before it, which has the same indexes, and for each task whether its results or its
   // success are requested.

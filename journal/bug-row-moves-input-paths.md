@@ -1,0 +1,19 @@
+# One new row moved the input paths of all samples
+
+**Found by:** A tester, which is a model: `added_lane_moves_inputs_of_other_samples`.
+
+**Symptom:** The first sample with two lanes moved `in/files/reads` to `in/files/VALUE/reads` for the whole step. The resume realigned the cohort.
+A gate of the form `if [ "$(wc -l < in/files/reads)" ...` rejected every sample instead, and the job exited with 0 without results.
+
+**Cause:** The layout of such an input depends on all rows of the step, and nothing compared it with the earlier one.
+
+**Fix:** The manifest records each such layout with a hash of the command. A resume with the same command and the other layout is refused, in
+both directions and also for `[external]`. The message names the task and two remedies: undo the rows, or edit the command.
+
+**Test:** `test_row_that_moves_the_inputs_of_other_samples_refuses_the_resume`, which follows both remedies.
+
+**Rejected:** Keeping the recorded paths of unchanged tasks cannot agree with a fresh run. A layout per task would, but breaks every command that
+reads `in/files/*/reads` in a mixed cohort.
+
+**Cost:** A command that already finds both layouts needs an edit too, and the step is still recomputed. A directory has the records only after
+one submit of this release.
