@@ -145,3 +145,25 @@ the change was not timed.
 
 The other guards stay. Without leases, a write would destroy a replica that may be irreplaceable. Without inotify, a gather
 beyond the descriptor limit would copy its inputs. Without the page map, every task would hash its reference.
+
+## Fourth design: copies instead of leases
+
+A lease [could not protect saved bytes](bug-task-writes-to-replica.md), so a task without an overlay now gets a private or a shared copy. The lease remains for a disk without room
+for one, and lets no writer through.
+
+Three alternating runs on the 32-core machine with ext4, at a load average of 22 to 63. The workers had no privileges and no user namespaces.
+
+| `bench/measure_staging.py`: ms per task; passes | 0.6.0 | Copies |
+|---|---|---|
+| 10 kB, 500 readers | 7.2, 6.4, 7.7 | 15.8, 7.4, 7.8 |
+| 2 MB, 500 readers | 6.9, 8.0, 8.4; 3.3 | 8.0, 7.6, 11.0; 5.3 |
+| 500 MB, 12 readers | 51, 44, 54; 2 | 71, 73, 76; 4 |
+| 500 MB directory, 12 readers | 74, 71, 80; 5 | 72, 74, 81; 5 |
+
+| `bench/run_benchmark.py full --workers 4 --size-scale 0.1`, which writes 12 GB | 0.6.0 | Copies |
+|---|---|---|
+| Makespan in seconds | 12.5, 12.8, 12.5 | 11.6, 16.1, 13.3 |
+| Peak of one worker's disk in MB | 1,594, 1,440, 1,800 | 1,745, 1,953, 1,938 |
+
+A reference costs two copies per worker, whatever the number of its readers. Most copies of that campaign are deleted before they reach the disk. With inputs larger than memory, each is also
+written and read again, which was not measured, and nor were reflinks or the full size.

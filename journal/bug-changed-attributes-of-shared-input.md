@@ -1,0 +1,17 @@
+# `chmod` or `touch` on an input changed another task's result
+
+**Found by** a tester, which is a model, on 0.6.0.
+
+**How it showed.** One task ran `chmod +x` on a file of a directory input. Another one saw that mode, and its exit reset the mode under the first. Beyond the limit of leases,
+`touch -c` made another task's index look outdated. Both jobs exited with 0.
+
+**Cause.** A readable mode counted as harmless, and only leased files had their attributes compared.
+
+**Fix.** The mode, owner and time of every linked file are compared when an attempt starts, puts and ends, and periodically. If several attempts can have made a change, all
+run again, and later readers get private copies. A sole author keeps its change until its outputs are stored. Tasks behind an overlay share no unpacked directory with the others.
+
+**Not fixed.** A change that its author undoes between two comparisons. The change time and `IN_ATTRIB` cannot show it, because each link and unlink of another attempt raises both.
+
+**Tests.** `test_attributes_of_a_shared_file_are_private` in `tests/integration/test_input_copies.py`, and `InputLinkerTest`.
+
+**Cost.** Concurrent tasks that run `chmod` on a shared file run twice.
