@@ -19,14 +19,20 @@ struct ExportCase {
   std::string contents;  // Of the result TASK/out, or of its archive.
   bool is_directory = false;
   bool discards_replaced = false;
+  std::string job_token = "token";
 };
+
+inline std::string format_manifest(uint64_t epoch, std::string_view job_token) {
+  return fmt::format("handoff-results\t1\nepoch\t1\t{}\t{:016x}\t0\t1\tend\n", epoch, compute_writer_id(job_token));
+}
 
 class ExportFixture : public StorageFixture {
  protected:
   // Also creates the manifest of the order's epoch, as its submit would have.
   pb::ExportResults make_order(const ExportCase& source) const {
     if (const std::lock_guard lock(mutex_); created_epochs_.emplace(url_, source.epoch).second) {
-      const absl::Status status = get_location().create_epoch(source.epoch, "");
+      const absl::Status status =
+          get_location().create_epoch(source.epoch, format_manifest(source.epoch, source.job_token));
       EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
     }
     pb::ExportResults order;
@@ -35,7 +41,7 @@ class ExportFixture : public StorageFixture {
     order.set_sequence(source.sequence);
     order.set_task_name(source.task_name);
     order.set_discards_replaced(source.discards_replaced);
-    order.mutable_receipt()->set_job_token("token");
+    order.mutable_receipt()->set_job_token(source.job_token);
     order.mutable_receipt()->set_journal_position(source.sequence);
     pb::ExportResults::Result& result = *order.add_results();
     result.set_path(source.task_name + "/out");

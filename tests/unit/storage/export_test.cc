@@ -186,7 +186,7 @@ TEST_P(ExportRequestTest, CountsTheRequestsOfExportsAndOfAResume) {
     ASSERT_OK(exporter.export_results(make_order(source), std::array{make_file("bytes").get()}, lease_us_));
     results.push_back({source.task_name + "/out"});
   }
-  EXPECT_EQ(take_requests().size(), 1 + 11 * kTaskCount + 2);  // The first one writes the manifest.
+  EXPECT_EQ(take_requests().size(), 3 + 13 * kTaskCount + 2);  // The first ones write, list and read the manifest.
   const std::vector<pb::ExportReceipt> receipts = get_value(get_location().read_receipts());
   // The listings of the markers and of the bundles, one bundle, and the receipts that it lacks.
   EXPECT_EQ(take_requests().size(), 2 + 1 + 3);

@@ -5,10 +5,11 @@
 #include "base/sleep.h"
 #include "export_fixture.h"
 #include "storage/parallel_calls.h"
+#include "storage/s3_storage.h"
 
 namespace {
 
-// Runs before each rename of this thread. See CMakeLists.txt.
+// Runs before each rename or link of this thread. See CMakeLists.txt.
 thread_local std::function<void()> before_rename;
 
 }  // namespace
@@ -17,6 +18,12 @@ extern "C" int __real_rename(const char* source, const char* target);
 extern "C" int __wrap_rename(const char* source, const char* target) {
   if (before_rename) before_rename();
   return __real_rename(source, target);
+}
+
+extern "C" int __real_link(const char* source, const char* target);
+extern "C" int __wrap_link(const char* source, const char* target) {
+  if (before_rename) before_rename();
+  return __real_link(source, target);
 }
 
 namespace handoff {
@@ -32,6 +39,7 @@ class FencingTest : public ExportFixture {
   bool interrupt_export(const ExportCase& source, int step_index, const std::function<void()>& run_successor) {
     bool was_paused = false;
     absl::Status status;
+    make_order(source);  // The manifest is no step of the export.
     if (is_s3()) {
       set_faults(fmt::format(R"([{{"action": "delay", "count": {}}}, {{"action": "hold"}}])", step_index));
       take_requests();
@@ -100,6 +108,7 @@ TEST_P(FencingTest, PausedExportNeverReplacesItsSuccessor) {
 }
 
 TEST_P(FencingTest, PausedExportChangesNothingAfterASubmit) {
+  lease_us_ = 0;  // As above. The submit would otherwise wait for the lease of the intent.
   const std::string root_url = url_;
   int step_index = 0;
   for (;; ++step_index) {
@@ -149,6 +158,93 @@ TEST_P(FencingTest, HighestOfRacingExportsWins) {
   });
 }
 
+// The epochs and the sequences start again after a deletion.
+TEST_P(FencingTest, JobFromBeforeADeletionNeitherWritesNorFences) {
+  lease_us_ = 0;
+  ASSERT_OK(export_result({.sequence = 5, .contents = "older", .job_token = "old"}));
+  ASSERT_OK(export_result({.epoch = 2, .sequence = 5, .contents = "older", .job_token = "old"}));
+  ASSERT_OK(export_result({.task_name = "other", .epoch = 2, .sequence = 5, .job_token = "old"}));
+  // The records stay, as if they had arrived after the deletion.
+  ASSERT_OK(storage_->remove_objects(std::array{get_manifest_url(url_, 1), get_manifest_url(url_, 2)}));
+  ASSERT_OK(get_location().create_epoch(1, format_manifest(1, "new")));
+  EXPECT_OK(export_result({.sequence = 2, .contents = "newer", .job_token = "new"}));
+  for (const uint64_t sequence : {1, 2, 6})
+    EXPECT_CODE(export_result({.sequence = sequence, .contents = "older", .job_token = "old"}), kAborted);
+  EXPECT_EQ(get_value(storage_->read_object(url_ + "task/out")), "newer");
+  EXPECT_THAT(get_value(get_location().read_receipts()), Contains(testing::Property(&pb::ExportReceipt::sequence, 2)));
+
+  ASSERT_OK(get_location().create_epoch(2, format_manifest(2, "new")));
+  EXPECT_OK(export_result({.task_name = "other", .epoch = 2, .sequence = 3, .job_token = "new"}));
+}
+
+TEST_P(FencingTest, ExportThatIsPausedDuringADeletionNeverReplacesTheNextJobsResult) {
+  lease_us_ = 0;
+  const std::string root_url = url_;
+  for (int step_index = 0;; ++step_index) {
+    SCOPED_TRACE(step_index);
+    url_ = fmt::format("{}{}/", root_url, step_index);
+    if (!interrupt_export({.sequence = 5, .contents = "older", .job_token = "old"}, step_index, [&] {
+          // Like a user's tool, this aborts no upload.
+          std::vector<std::string> urls = list_names(url_);
+          for (std::string& url : urls) url.insert(0, url_);
+          EXPECT_OK(is_s3() ? storage_->remove_objects(urls) : storage_->remove_directory(url_));
+          EXPECT_OK(get_location().create_epoch(1, format_manifest(1, "new")));
+          EXPECT_OK(storage_->write_object(url_ + "task/out", "newer"));
+        }))
+      break;
+    EXPECT_EQ(get_value(storage_->read_object(url_ + "task/out")), "newer");
+  }
+}
+
+class DeletionTest : public FencingTest {
+ protected:
+  void SetUp() override {
+    FencingTest::SetUp();
+    use_proxy();
+    urls_ = {url_ + "a", url_ + "b"};
+    for (const std::string& url : urls_) ASSERT_OK(storage_->write_object(url, "bytes"));
+    take_requests();
+  }
+
+  // Deletes the first `key_count` objects, with a deadline that is relative to now.
+  absl::Status remove_keys(size_t key_count, TimeUs send_us, TimeUs arrival_us) const {
+    return remove_s3_objects(*storage_->get_s3_client(), std::span(urls_).first(key_count),
+                             RequestDeadline{get_time_us() + send_us, get_time_us() + arrival_us});
+  }
+
+  std::vector<std::string> urls_;
+};
+INSTANTIATE_TEST_SUITE_P(Backends, DeletionTest, testing::Values("minio", "seaweedfs"), get_backend_name);
+
+TEST_P(DeletionTest, IsNotSentAfterItsDeadline) {
+  for (const size_t key_count : {1, 2}) EXPECT_CODE(remove_keys(key_count, 0, 600 * kSecond), kDeadlineExceeded);
+  EXPECT_THAT(take_requests(), testing::IsEmpty());
+}
+
+TEST_P(DeletionTest, ServerRefusesItOnlyIfItArrivesLate) {
+  constexpr TimeUs kDeadlineUs = 2 * kSecond;
+  for (const size_t key_count : {1, 2}) {
+    set_faults(R"([{"action": "hold"}])");
+    auto result = std::async(std::launch::async, [&] { return remove_keys(key_count, kDeadlineUs, kDeadlineUs); });
+    while (take_requests().empty() && result.wait_for(std::chrono::milliseconds(2)) != std::future_status::ready)
+      continue;
+    sleep_unless_stopped({}, kDeadlineUs);
+    set_faults("[]");
+    EXPECT_CODE(result.get(), kDeadlineExceeded);
+    EXPECT_THAT(list_names(url_), testing::ElementsAre("a", "b"));
+    take_requests();
+  }
+  for (const size_t key_count : {1, 2}) EXPECT_OK(remove_keys(key_count, 300 * kSecond, 600 * kSecond));
+  EXPECT_EQ(take_requests().size(), 2);
+  EXPECT_THAT(list_names(url_), testing::IsEmpty());
+}
+
+TEST_P(DeletionTest, IsRepeatedWithACurrentSignatureIfItIsRefusedInTime) {
+  EXPECT_OK(remove_keys(2, 300 * kSecond, -10 * kSecond));
+  EXPECT_EQ(take_requests().size(), 2);
+  EXPECT_THAT(list_names(url_), testing::IsEmpty());
+}
+
 using S3FencingTest = FencingTest;
 INSTANTIATE_TEST_SUITE_P(Backends, S3FencingTest, testing::Values("minio"), get_backend_name);
 
@@ -156,8 +252,8 @@ TEST_P(S3FencingTest, PausedExportDeletesNoKeyOfItsSuccessor) {
   lease_us_ = 2 * kSecond;
   const std::string newer = pack_files({"a", "b"});
   ASSERT_OK(export_result({.sequence = 1, .contents = newer, .is_directory = true}));
-  // Its ninth request lists the keys, of which `b` is surplus.
-  ASSERT_TRUE(interrupt_export({.sequence = 2, .contents = pack_files({"a"}), .is_directory = true}, 8, [&] {
+  // Its tenth request lists the keys, of which `b` is surplus.
+  ASSERT_TRUE(interrupt_export({.sequence = 2, .contents = pack_files({"a"}), .is_directory = true}, 9, [&] {
     EXPECT_OK(export_result({.sequence = 3, .contents = newer, .is_directory = true}));
   }));
   EXPECT_EQ(get_value(get_location().hash_result({"task/out", true})).checksum, hash_bytes(newer));
@@ -165,6 +261,7 @@ TEST_P(S3FencingTest, PausedExportDeletesNoKeyOfItsSuccessor) {
 
 TEST_P(S3FencingTest, SubmitWaitsForADeletionThatWasSent) {
   constexpr TimeUs kSuccessorLeaseUs = 500 * kMillisecond;
+  lease_us_ = 8 * kSecond;
   ASSERT_OK(export_result({}));
   ASSERT_OK(get_location().create_epoch(2, ""));
   StorageConfig config = config_;
@@ -182,9 +279,9 @@ TEST_P(S3FencingTest, SubmitWaitsForADeletionThatWasSent) {
   EXPECT_OK(get_location().create_epoch(3, ""));
   const TimeUs start_us = get_time_us();
   const auto receipts = get_location().abort_lower_exports(3, kSuccessorLeaseUs);
-  EXPECT_GE(get_time_us() - start_us, kSuccessorLeaseUs);
+  EXPECT_GE(get_time_us() - start_us, lease_us_ + lease_us_ / 4);
   set_faults("[]");
-  EXPECT_OK(result.get());
+  EXPECT_CODE(result.get(), kAborted);
   // The removal has neither written a receipt nor removed that of epoch 1.
   EXPECT_EQ(get_value(receipts).size(), 1);
   EXPECT_EQ(get_value(get_location().read_receipts()).size(), 1);
@@ -216,6 +313,17 @@ TEST_P(S3FencingTest, UploadThatVanishesWithoutASuccessorIsAnOutage) {
   set_faults(R"([{"action": "error", "pattern": "partNumber", "status": 404, "code": "NoSuchUpload", "count": 1}])");
   EXPECT_CODE(export_result({}), kUnavailable);
   EXPECT_OK(export_result({.sequence = 2}));
+}
+
+TEST_P(S3FencingTest, BackupKeepsLinksAndExecutableBits) {
+  const std::filesystem::path tree = directory_ / "tree";
+  std::filesystem::create_directories(tree / "nested");
+  ASSERT_OK(write_file(tree / "program", "bytes", 0755));
+  std::filesystem::create_directory_symlink("nested", tree / "link");
+  ASSERT_OK(export_result({.contents = pack_tree(tree), .is_directory = true}));
+  ASSERT_OK(export_result({.epoch = 2, .contents = pack_files({"other"}), .is_directory = true}));
+  const std::string backup_path = fmt::format("{}{}/task/out", kBackupDirectory, compute_backup_name("token"));
+  EXPECT_EQ(get_value(get_location().hash_result({backup_path, true})).checksum, hash_bytes(pack_tree(tree)));
 }
 
 }  // namespace
