@@ -13,6 +13,7 @@
 #include "client/result_directory.h"
 #include "client/store_check.h"
 #include "client/unselected_results.h"
+#include "client/url_paths.h"
 #include "job/resumed_graph.h"
 #include "job/summary_task.h"
 #include "storage/url.h"
@@ -169,13 +170,11 @@ absl::StatusOr<bool> prepare_directory(const CommonArguments& common, const JobA
   return true;
 }
 
-// Fails if a result at `results_url` would replace something that `job` reads.
-absl::Status check_url_paths(const CompiledJob& job, const std::string& results_url) {
-  HANDOFF_RETURN_IF_ERROR(check_import_overlap(*job.graph, results_url));
+// Fails if a result at `results_url` would replace something other than its earlier version.
+absl::Status check_url_paths(const CompiledJob& job, const std::string& results_url, Manifest manifest) {
   HANDOFF_ASSIGN_OR_RETURN(const Url url, parse_url(results_url));
-  if (url.scheme != UrlScheme::kFile) return absl::OkStatus();
-  HANDOFF_RETURN_IF_ERROR(check_directory_outside_uploads(job, url.path));
-  return check_source_overlap(url.path, list_results(*job.graph), list_sources(job));
+  if (url.scheme == UrlScheme::kFile) HANDOFF_RETURN_IF_ERROR(check_directory_outside_uploads(job, url.path));
+  return check_url_result_paths(*job.graph, list_sources(job), results_url, std::move(manifest));
 }
 
 // Returns whether the live job of `status` had an incomplete submit, in which case it has ended by now.
@@ -209,11 +208,14 @@ absl::StatusOr<bool> prepare_url(const CommonArguments& common, const JobArgumen
     return true;
   }
   // A new epoch stops a job of another cluster, so the refusals that need no plan precede it.
-  HANDOFF_RETURN_IF_ERROR(check_url_paths(job, store.get_location()));
+  Manifest recorded;
+  HANDOFF_RETURN_IF_ERROR(UrlStore(store).read_receipts(jobs, &recorded));
+  HANDOFF_RETURN_IF_ERROR(check_url_paths(job, store.get_location(), std::move(recorded)));
   if (!arguments.resume) HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, store));
   const absl::Status status = store.begin_update(jobs, &manifest);
   if (absl::IsAlreadyExists(status)) return false;
   HANDOFF_RETURN_IF_ERROR(status);
+  HANDOFF_RETURN_IF_ERROR(check_url_letter_case(*job.graph, store.get_location()));
   HANDOFF_RETURN_IF_ERROR(plan_submit(common, arguments, /*other_claims=*/{}, prepared));
   // The job is about to replace the results that an earlier summary describes.
   std::vector<std::string> summary_paths = list_results(*job.graph);
@@ -278,7 +280,7 @@ absl::StatusOr<ResumedJob> plan_dry_run(const CommonArguments& common, const Job
   HANDOFF_ASSIGN_OR_RETURN(const auto store, read_result_store(location, jobs, &manifest));
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, resume_job(common, arguments, job, *store, &manifest));
   absl::Status status = is_url(location.native())
-                            ? check_url_paths(job, location)
+                            ? check_url_paths(job, location, manifest)
                             : check_result_paths(location, manifest, list_results(*job.graph), list_sources(job));
   status.Update(check_external_overlap(job, location));
   if (!status.ok()) print_notice(fmt::format("the resume would be refused: {}", get_message(status)));

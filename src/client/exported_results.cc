@@ -2,30 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "client/path_index.h"
 #include "client/receipt_replay.h"
 #include "client/result_check.h"
-#include "client/result_inventory.h"
-#include "client/result_overlap.h"
 #include "client/scheduler_client.h"
 #include "storage/url.h"
 
 namespace handoff {
-
-absl::Status check_import_overlap(const JobGraph& graph, std::string_view results_url) {
-  const GraphData& data = graph.get_data();
-  if (data.imports.empty()) return absl::OkStatus();
-  std::vector<std::string> result_urls = list_results(graph);
-  for (std::string& url : result_urls) url = join_url(results_url, url);
-  const PathIndex result_index(result_urls);
-  for (const ImportRecord& record : data.imports) {
-    const std::string_view source = data.get_string(record.url);
-    const std::vector<std::string> sources = {std::string(source.substr(0, source.find_last_not_of('/') + 1))};
-    if (result_index.find_overlapping_path(sources))
-      return describe_overwritten_source(PathIndex(sources).find_overlapping_path(result_urls).value_or(""), source);
-  }
-  return absl::OkStatus();
-}
 
 absl::StatusOr<const pb::JobStatus*> find_live_job(std::span<const pb::JobStatus> jobs, const UrlStore& store,
                                                    const Manifest& manifest, uint64_t definition_digest,
@@ -35,14 +17,14 @@ absl::StatusOr<const pb::JobStatus*> find_live_job(std::span<const pb::JobStatus
   // The manifest also names a job that reaches this location by another URL, or through a collector.
   const auto is_writer = [&](const pb::JobStatus& status) {
     return !has_job_ended(status) &&
-           (is_last(status) || status.results_url() == store.get_location() ||
+           (is_last(status) || normalize_url(status.results_url()) == store.get_location() ||
             (manifest.directory_id != 0 && status.results_directory().id() == manifest.directory_id));
   };
   auto job =
       std::ranges::find_if(jobs, [&](const pb::JobStatus& status) { return is_writer(status) && is_last(status); });
   if (job == jobs.end()) job = std::ranges::find_if(jobs, is_writer);
   if (job == jobs.end()) return nullptr;
-  const bool has_same_url = job->results_url() == store.get_location();
+  const bool has_same_url = normalize_url(job->results_url()) == store.get_location();
   const bool is_same_job = is_last(*job) && has_same_url && last_job.definition_digest == definition_digest;
   if (is_same_job && attaches) return &*job;
   return absl::AlreadyExistsError(fmt::format(

@@ -8,9 +8,6 @@
 
 namespace handoff {
 
-// Returns kAlreadyExists if a result of `graph` below `results_url` is, contains or lies in the source of an import.
-absl::Status check_import_overlap(const JobGraph& graph, std::string_view results_url);
-
 // Returns the one of `jobs` that has not ended and may write to the location of `store`, or null. Fails unless it is
 // the last job of `store`, with that URL and `definition_digest`, and the caller `attaches` to such a job.
 absl::StatusOr<const pb::JobStatus*> find_live_job(std::span<const pb::JobStatus> jobs, const UrlStore& store,

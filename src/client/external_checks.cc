@@ -22,7 +22,7 @@ std::string remove_trailing_slashes(std::string text) { return text.erase(text.f
 // target.
 std::vector<std::string> list_forms(std::string_view location) {
   const fs::path path = remove_trailing_slashes(std::string(location));
-  if (is_url(location)) return {path};
+  if (is_url(location)) return {has_scheme(location, UrlScheme::kS3) ? fold_s3_url(location) : path.native()};
   return {fs::path(resolve_links(path.parent_path())) / path.filename(), remove_trailing_slashes(resolve_links(path))};
 }
 
@@ -35,6 +35,7 @@ absl::StatusOr<std::vector<std::string>> locate_written_paths(const JobGraph& gr
   }
   if (location.starts_with(kFilePrefix)) location.erase(0, kFilePrefix.size());
   const bool is_remote = is_url(location);
+  if (is_remote) location = fold_s3_url(location);
   if (std::error_code error; !is_remote && fs::exists(location, error)) {
     HANDOFF_ASSIGN_OR_RETURN(ResultLocations locations, locate_results(location, paths));
     return std::move(locations.result_paths);

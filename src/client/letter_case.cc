@@ -14,8 +14,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// lock_metadata has created "lock".
-bool ignores_letter_case(const fs::path& directory) { return has_entry(directory / kMetadataDirectoryName / "LOCK"); }
+// lock_metadata has created "lock", or the first submit to a file:// URL "manifest-1".
+bool ignores_letter_case(const fs::path& directory) {
+  return has_entry(directory / kMetadataDirectoryName / "LOCK") ||
+         has_entry(directory / kMetadataDirectoryName / "MANIFEST-1");
+}
 
 absl::Status describe_collision(const fs::path& directory, std::string_view path) {
   return absl::AlreadyExistsError(

@@ -21,12 +21,6 @@ bool is_real_directory(const fs::path& path) {
   return fs::is_directory(fs::symlink_status(path, error));
 }
 
-// Whether `path` names anything but an empty directory.
-bool has_content(const fs::path& path) {
-  std::error_code error;
-  return is_real_directory(path) ? !fs::is_empty(path, error) : has_entry(path);
-}
-
 // Returns the location of the entry `path`, which may be a symbolic link, and that of its target.
 std::vector<std::string> locate_source(const fs::path& path) {
   std::error_code error;
@@ -37,21 +31,29 @@ std::vector<std::string> locate_source(const fs::path& path) {
 }
 
 // Fails if `path` lies in a recorded result that still exists.
-absl::Status check_enclosing_results(const fs::path& directory, const Manifest& manifest, const std::string& path) {
+absl::Status check_enclosing_results(const fs::path& location, const Manifest& manifest, const std::string& path,
+                                     EntryLookup get_kind) {
   for (std::string_view ancestor = path; remove_last_component(ancestor);) {
     if (!manifest.results.contains(absl::string_view(ancestor.data(), ancestor.size())) ||
-        !has_content(directory / ancestor)) {
+        get_kind(ancestor) == EntryKind::kNone) {
       continue;
     }
     return absl::AlreadyExistsError(
         fmt::format("the result {} would lie in {}, which is a result of an earlier job; move or delete that one, or "
                     "choose another --results directory",
-                    (directory / path).string(), (directory / ancestor).string()));
+                    (location / path).string(), (location / ancestor).string()));
   }
   return absl::OkStatus();
 }
 
 }  // namespace
+
+EntryKind read_entry_kind(const fs::path& path) {
+  std::error_code error;
+  const fs::file_status status = fs::symlink_status(path, error);
+  if (fs::is_directory(status)) return fs::is_empty(path, error) ? EntryKind::kNone : EntryKind::kDirectory;
+  return fs::exists(status) ? EntryKind::kFile : EntryKind::kNone;
+}
 
 absl::Status describe_overwritten_source(std::string_view result_path, std::string_view source) {
   return absl::AlreadyExistsError(
@@ -82,15 +84,20 @@ absl::Status check_source_overlap(const fs::path& directory, const std::vector<s
 }
 
 absl::Status check_result_overlap(const fs::path& directory, const Manifest& manifest, const std::string& path) {
-  HANDOFF_RETURN_IF_ERROR(check_enclosing_results(directory, manifest, path));
-  const fs::path target = directory / path;
-  if (!is_real_directory(target) || !has_content(target)) return absl::OkStatus();
+  return check_result_overlap(directory.native(), manifest, path,
+                              [&](std::string_view entry) { return read_entry_kind(directory / entry); });
+}
+
+absl::Status check_result_overlap(std::string_view location, const Manifest& manifest, const std::string& path,
+                                  EntryLookup get_kind) {
+  HANDOFF_RETURN_IF_ERROR(check_enclosing_results(location, manifest, path, get_kind));
+  if (get_kind(path) != EntryKind::kDirectory) return absl::OkStatus();
   const auto record = manifest.results.find(path);
   if (record != manifest.results.end() && record->second.content.is_directory) return absl::OkStatus();
   return absl::AlreadyExistsError(
       fmt::format("the result {} would replace a directory that holds other results or files; move or delete it, or "
                   "choose another --results directory",
-                  target.string()));
+                  (fs::path(location) / path).string()));
 }
 
 absl::Status check_nested_metadata(const fs::path& directory, const Manifest& manifest, const std::string& path,
@@ -133,8 +140,11 @@ absl::Status check_result_paths(const fs::path& directory, const Manifest& manif
   HANDOFF_RETURN_IF_ERROR(check_recorded_letter_case(directory, manifest, unrecorded_paths));
   HANDOFF_RETURN_IF_ERROR(check_source_overlap(directory, existing_paths, sources));
   for (size_t index = 0; index < result_paths.size(); ++index) {
-    const auto check_path = fs::is_directory(statuses[index]) ? check_result_overlap : check_enclosing_results;
-    HANDOFF_RETURN_IF_ERROR(check_path(directory, manifest, result_paths[index]));
+    const std::string& path = result_paths[index];
+    const auto get_kind = [&](std::string_view entry) { return read_entry_kind(directory / entry); };
+    HANDOFF_RETURN_IF_ERROR(fs::is_directory(statuses[index])
+                                ? check_result_overlap(directory, manifest, path)
+                                : check_enclosing_results(directory, manifest, path, get_kind));
   }
   return absl::OkStatus();
 }

@@ -1,6 +1,8 @@
 // Refuses result paths whose delivery would destroy or change something other than an earlier version of that result.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -18,10 +20,21 @@ struct JobSources {
   void add_paths(std::string_view list);
 };
 
+// An empty directory is kNone, and a symbolic link is kFile.
+enum class EntryKind { kNone, kFile, kDirectory };
+// Takes a path that is relative to the results.
+using EntryLookup = absl::FunctionRef<EntryKind(std::string_view path)>;
+
+EntryKind read_entry_kind(const std::filesystem::path& path);
+
 // Returns kAlreadyExists if `path` lies in another recorded result, or is a directory with entries that is not the
 // recorded result. `manifest` must be as recent as `directory`, which the metadata lock ensures.
 absl::Status check_result_overlap(const std::filesystem::path& directory, const Manifest& manifest,
                                   const std::string& path);
+
+// Likewise for results at any `location`, which only messages use.
+absl::Status check_result_overlap(std::string_view location, const Manifest& manifest, const std::string& path,
+                                  EntryLookup get_kind);
 
 // Returns kAlreadyExists if a metadata directory below the result `path` has an entry that starts with `prefix`, unless
 // the result has its recorded checksum, so that its task has written that entry.

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "storage/progress_timeout.h"
 #include "storage/source_version.h"
+#include "storage/storage_errors.h"
 #include "storage/store_marker.h"
 #include "storage/url.h"
 
@@ -32,7 +33,10 @@ absl::Status check_store(const std::string& store_url, const std::function<void(
       kMountTimeoutUs, [storage = make_storage(std::move(config)), store_url, probe_url](const auto&) {
         HANDOFF_RETURN_IF_ERROR(create_store_marker(store_url));
         HANDOFF_RETURN_IF_ERROR(storage->write_object(probe_url, "probe"));
-        return storage->remove_objects({&probe_url, 1});
+        // Only a worker needs the permission to list, with which it deletes a job's prefix.
+        const absl::StatusOr<std::vector<ObjectInfo>> entries = storage->list_objects(probe_url);
+        HANDOFF_RETURN_IF_ERROR(storage->remove_objects({&probe_url, 1}));
+        return entries.ok() && entries->empty() ? describe_unlisted_object(probe_url) : absl::OkStatus();
       });
   if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status))
     return add_context(status, fmt::format("the job cannot use store={}", store_url));

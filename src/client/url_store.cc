@@ -17,7 +17,7 @@ namespace handoff {
 namespace {
 
 constexpr size_t kReadThreadCount = 8;
-// How long a request that a superseded export has sent may still take effect. It equals the default lease.
+// The lease of a client's own removals, and its least wait for a superseded export. It equals the default lease.
 constexpr TimeUs kAbortDelayUs = 10 * kSecond;
 
 absl::Status describe_concurrent_submit(const std::string& url) {
@@ -41,13 +41,17 @@ absl::StatusOr<std::string> normalize_results_url(std::string_view url) {
   if (parsed.is_http())
     return absl::InvalidArgumentError(
         fmt::format("results cannot be written to {}; use an s3:// or a file:// URL", describe_url(url)));
-  std::string text(url);
-  if (parsed.scheme == UrlScheme::kFile)
-    text = convert_to_url(std::filesystem::path(parsed.path).lexically_normal().native());
-  if (text == "file:///")
+  if (parsed.scheme != UrlScheme::kFile) return normalize_url(url);
+  const std::filesystem::path path = std::filesystem::path(parsed.path).lexically_normal();
+  if (!path.has_relative_path())
     return absl::InvalidArgumentError("results cannot be written to file:///, the root directory");
-  while (text.ends_with('/')) text.pop_back();
-  return text;
+  if (std::error_code error; parsed.path.find("/..") != std::string::npos &&
+                             std::filesystem::weakly_canonical(parsed.path + "/", error) / "" !=
+                                 std::filesystem::weakly_canonical(path / "", error) / "") {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has `..` after a symbolic link, so it is not {}; write the path without `..`", url, path.native()));
+  }
+  return normalize_url(convert_to_url(path.native()));
 }
 
 absl::StatusOr<std::unique_ptr<ResultStore>> read_result_store(const std::string& location,
@@ -121,9 +125,10 @@ absl::Status UrlStore::load_directory_manifest() {
 
 absl::Status UrlStore::create_epoch(const State& state) {
   // The random number tells this object from that of a concurrent client.
-  const std::string text = fmt::format(
-      "{}epoch\t{:016x}\t{}\t{:016x}\t{:016x}\t{:d}\tend\n{}", kManifestHeader, generate_random_id(), state.job.epoch,
-      state.job.token, state.job.definition_digest, state.has_receipts, std::string_view(lines_).substr(stored_bytes_));
+  epoch_id_ = generate_random_id();
+  const std::string text = fmt::format("{}epoch\t{:016x}\t{}\t{:016x}\t{:016x}\t{:d}\tend\n{}", kManifestHeader,
+                                       epoch_id_, state.job.epoch, state.job.token, state.job.definition_digest,
+                                       state.has_receipts, std::string_view(lines_).substr(stored_bytes_));
   const absl::Status status = location_.create_epoch(epoch_ + 1, text);
   if (absl::IsAlreadyExists(status)) return describe_concurrent_submit(url_);
   HANDOFF_RETURN_IF_ERROR(status);
@@ -133,11 +138,15 @@ absl::Status UrlStore::create_epoch(const State& state) {
   return absl::OkStatus();
 }
 
-void UrlStore::apply_receipts(std::span<const pb::ExportReceipt> receipts, std::span<const pb::JobStatus> jobs,
+void UrlStore::apply_receipts(std::vector<pb::ExportReceipt> receipts, std::span<const pb::JobStatus> jobs,
                               Manifest* manifest) {
   const auto append = [&](const std::string& lines) { append_lines(manifest, [&] { return lines; }).IgnoreError(); };
   append("");
   if (!state_.has_receipts) return;
+  // A job from before a deletion of the location may have the same epoch.
+  std::erase_if(receipts, [&](const pb::ExportReceipt& receipt) {
+    return shorten_token(receipt.commit().job_token()) != state_.job.token;
+  });
   const auto job = std::ranges::find(jobs, state_.job.token,
                                      [](const pb::JobStatus& status) { return shorten_token(status.token()); });
   replay_receipts(make_export_key(state_.job.epoch, state_.job.token), receipts,
@@ -151,7 +160,7 @@ absl::Status UrlStore::read_receipts(std::span<const pb::JobStatus> jobs, Manife
     HANDOFF_ASSIGN_OR_RETURN(receipts, location_.read_receipts(state_.job.epoch));
     HANDOFF_RETURN_IF_ERROR(load_epochs());
   }
-  apply_receipts(receipts, jobs, manifest);
+  apply_receipts(std::move(receipts), jobs, manifest);
   return absl::OkStatus();
 }
 
@@ -159,16 +168,17 @@ absl::Status UrlStore::begin_update(std::span<const pb::JobStatus> jobs, Manifes
   HANDOFF_RETURN_IF_ERROR(create_epoch(state_));
   HANDOFF_RETURN_IF_ERROR(wait_for_collectors(url_));
   // Even if no job has exported since the last update, a stalled client may be removing a summary.
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExportReceipt> receipts,
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<pb::ExportReceipt> receipts,
                            location_.abort_lower_exports(epoch_, kAbortDelayUs, state_.job.epoch));
-  apply_receipts(receipts, jobs, manifest);
+  apply_receipts(std::move(receipts), jobs, manifest);
   return absl::OkStatus();
 }
 
 absl::Status UrlStore::remove_summary(std::vector<std::string> paths, const std::string& job_token, bool discards) {
   if (paths.empty()) return absl::OkStatus();
   const absl::Status status = remove_results(
-      *storage_, {url_, epoch_, std::string(kSummaryTaskName), std::move(paths), job_token, discards}, kAbortDelayUs);
+      *storage_, {url_, epoch_, std::string(kSummaryTaskName), std::move(paths), job_token, discards, epoch_id_},
+      kAbortDelayUs);
   return absl::IsAborted(status) ? describe_concurrent_submit(url_) : status;
 }
 

@@ -75,13 +75,13 @@ class UrlStore final : public ResultStore {
   absl::Status load_epochs();
   absl::Status load_directory_manifest();
   absl::Status create_epoch(const State& state);
-  void apply_receipts(std::span<const pb::ExportReceipt> receipts, std::span<const pb::JobStatus> jobs,
-                      Manifest* manifest);
+  void apply_receipts(std::vector<pb::ExportReceipt> receipts, std::span<const pb::JobStatus> jobs, Manifest* manifest);
 
   const std::shared_ptr<Storage> storage_;
   const std::string url_;
   const ResultLocation location_;
   uint64_t epoch_ = 0;
+  uint64_t epoch_id_ = 0;  // The random number of the last epoch that this store has created.
   State state_;
   std::string lines_;        // Manifest::parsed_bytes is an offset in them.
   size_t stored_bytes_ = 0;  // The part of `lines_` that the epochs have.

@@ -33,7 +33,7 @@ void ExternalTable::add_path(const std::string& job_path, std::string_view path,
   constexpr std::string_view kFilePrefix = "file://";
   if (path.empty()) reject_at(error_location, "the path of an external input is empty");
   std::string location(path);
-  if (path.starts_with("file:///")) {
+  if (has_scheme(path, UrlScheme::kFile) && path.substr(kFilePrefix.size()).starts_with('/')) {
     location.erase(0, kFilePrefix.size());
   } else if (!is_url(path)) {
     std::error_code error;

@@ -61,17 +61,53 @@ std::string get_manifest_url(std::string_view results_url, uint64_t epoch) {
   return fmt::format("{}.handoff/{}{}", results_url, kManifestPrefix, epoch);
 }
 
-absl::StatusOr<std::vector<uint64_t>> list_manifest_epochs(Storage& storage, std::string_view results_url) {
+absl::StatusOr<std::vector<ListedManifest>> list_manifests(Storage& storage, std::string_view results_url) {
   HANDOFF_ASSIGN_OR_RETURN(
       const std::vector<ObjectInfo> entries,
       storage.list_objects(fmt::format("{}.handoff/{}", results_url, kManifestPrefix), {.is_recursive = false}));
-  std::vector<uint64_t> epochs;
+  std::vector<ListedManifest> manifests;
   for (const ObjectInfo& entry : entries) {
     if (uint64_t epoch = 0; absl::SimpleAtoi(entry.name.substr(kManifestPrefix.size()), &epoch))
-      epochs.push_back(epoch);
+      manifests.push_back({epoch, entry.change_stamp});
   }
-  std::ranges::sort(epochs);
-  return epochs;
+  std::ranges::sort(manifests, {}, &ListedManifest::epoch);
+  return manifests;
+}
+
+uint64_t compute_writer_id(std::string_view job_token) { return hash_bytes(job_token).low; }
+
+std::string compute_backup_name(std::string_view job_token) {
+  return fmt::format("{:016x}", compute_writer_id(job_token));
+}
+
+absl::StatusOr<bool> EpochOwners::has_other_owner(Storage& storage, std::string_view results_url,
+                                                  const ListedManifest& manifest, uint64_t writer_id) {
+  constexpr size_t kHeadBytes = 256;
+  constexpr size_t kMaxKeyCount = 1024;
+  const std::string url = get_manifest_url(results_url, manifest.epoch);
+  const std::string key = fmt::format("{} {} {}", writer_id, manifest.change_stamp, url);
+  if (const std::lock_guard lock(mutex_); confirmed_keys_.contains(key)) return false;
+  std::string head;
+  const absl::Status status =
+      storage
+          .download_object(url, {},
+                           [&](std::string_view bytes) {
+                             head += bytes.substr(0, kHeadBytes - head.size());
+                             return head.size() < kHeadBytes ? absl::OkStatus() : absl::CancelledError();
+                           })
+          .status();
+  if (head.size() < kHeadBytes) HANDOFF_RETURN_IF_ERROR(status);
+  // The second line starts with "epoch", a random number, and the epoch and the token of the last job.
+  const std::vector<std::string> fields = absl::StrSplit(head.substr(head.find('\n') + 1), '\t');
+  if (uint64_t owner_id = 0;
+      fields.size() > 3 &&
+      absl::SimpleHexAtoi(fields[fields[2] == std::to_string(manifest.epoch) ? 3 : 1], &owner_id) &&
+      owner_id != writer_id)
+    return true;
+  const std::lock_guard lock(mutex_);
+  if (confirmed_keys_.size() == kMaxKeyCount) confirmed_keys_.clear();
+  confirmed_keys_.insert(key);
+  return false;
 }
 
 absl::StatusOr<std::vector<ExportId>> list_task_exports(Storage& storage, std::string_view results_url,
@@ -97,7 +133,7 @@ absl::Status read_records(Storage& storage, std::string_view results_url, std::s
 }
 
 absl::Status abort_intents(Storage& storage, std::string_view results_url, std::span<StoredRecord> records,
-                           TimeUs lease_us) {
+                           std::optional<TimeUs> min_wait_us) {
   std::vector<StoredRecord*> intents;
   for (StoredRecord& stored : records) {
     if (stored.record.has_intent()) intents.push_back(&stored);
@@ -111,20 +147,35 @@ absl::Status abort_intents(Storage& storage, std::string_view results_url, std::
                  : abort_file_export(results_url, id, record.intent());
   }));
   // An intent without uploads may have sent a deletion.
-  if (is_s3) sleep_unless_stopped(CancellationScope::get_token(), lease_us);
+  if (is_s3 && min_wait_us) {
+    TimeUs wait_us = *min_wait_us;
+    for (const StoredRecord* stored : intents)
+      wait_us = std::max<TimeUs>(wait_us, stored->record.intent().lease_us() / 4 * 5);
+    sleep_unless_stopped(CancellationScope::get_token(), wait_us);
+  }
   for (StoredRecord* stored : intents) stored->record.Clear();
   return read_records(storage, results_url, records);
 }
 
 absl::Status abort_planned_uploads(Storage& storage, std::string_view results_url,
                                    std::span<const StoredRecord> records) {
-  if (!results_url.starts_with("s3://")) return absl::OkStatus();
+  if (!has_scheme(results_url, UrlScheme::kS3)) return absl::OkStatus();
   return run_until_error(records.size(), kConcurrentFileCount, [&](size_t index) {
     if (records[index].record.has_receipt()) return absl::OkStatus();
     pb::ExportRecord marker;
     HANDOFF_RETURN_IF_ERROR(read_message(storage, records[index].id.get_marker_url(results_url), &marker));
     return abort_s3_export(storage, results_url, marker.intent());
   });
+}
+
+absl::Status abort_backup_uploads(Storage& storage, std::string_view results_url, const ExportId& id) {
+  pb::ExportRecord marker;
+  HANDOFF_RETURN_IF_ERROR(read_message(storage, id.get_marker_url(results_url), &marker));
+  pb::ExportIntent backups;
+  for (const pb::ExportIntent::Upload& upload : marker.intent().uploads()) {
+    if (upload.path().starts_with(kBackupDirectory)) *backups.add_uploads() = upload;
+  }
+  return abort_s3_export(storage, results_url, backups);
 }
 
 absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids) {

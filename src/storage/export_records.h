@@ -2,6 +2,9 @@
 // ends with a slash.
 #pragma once
 
+#include <mutex>
+#include <set>
+
 #include <compare>
 
 #include "storage/receipt.pb.h"
@@ -10,6 +13,7 @@
 namespace handoff {
 
 inline constexpr uint32_t kExportFormatVersion = 1;
+inline constexpr std::string_view kBackupDirectory = ".handoff/replaced/";
 inline constexpr std::string_view kBundleDirectory = ".handoff/receipts/";
 
 // Identifies an export and its record. Among those of one task, the greater one wins.
@@ -33,8 +37,31 @@ struct StoredRecord {
 };
 
 std::string get_manifest_url(std::string_view results_url, uint64_t epoch);
+struct ListedManifest {
+  uint64_t epoch = 0;
+  std::string change_stamp;
+};
+
 // In ascending order.
-absl::StatusOr<std::vector<uint64_t>> list_manifest_epochs(Storage& storage, std::string_view results_url);
+absl::StatusOr<std::vector<ListedManifest>> list_manifests(Storage& storage, std::string_view results_url);
+
+// Identifies the job with `job_token` in a manifest.
+uint64_t compute_writer_id(std::string_view job_token);
+// Returns ExportIntent::backup_name.
+std::string compute_backup_name(std::string_view job_token);
+
+// Tells the epochs of a writer from those with equal numbers, which follow the deletion of a location. Thread-safe.
+class EpochOwners {
+ public:
+  // Whether the manifest names another writer than `writer_id`: another job, or for an epoch without one, another
+  // random number. Reads its first lines unless this object has done so for the same change stamp.
+  absl::StatusOr<bool> has_other_owner(Storage& storage, std::string_view results_url, const ListedManifest& manifest,
+                                       uint64_t writer_id);
+
+ private:
+  std::mutex mutex_;
+  std::set<std::string> confirmed_keys_;
+};
 
 // Returns the exports of one task that have a record.
 absl::StatusOr<std::vector<ExportId>> list_task_exports(Storage& storage, std::string_view results_url,
@@ -49,10 +76,11 @@ absl::Status read_bundle(Storage& storage, const std::string& url, pb::ReceiptBu
 absl::Status read_records(Storage& storage, std::string_view results_url, std::span<StoredRecord> records);
 
 // Aborts the exports of those `records` that are intents, so that they change no result after the return. In S3 that
-// includes a wait of `lease_us`, because a server may acknowledge an abort while it completes the upload. Then reads
-// those records again, because an export may have finished first.
+// includes a wait, because a deletion may be in transit, and a server may acknowledge an abort while it completes the
+// upload. It lasts a quarter longer than the leases of the intents, and at least `min_wait_us`. Without that, nothing
+// is awaited. Then reads those records again, because an export may have finished first.
 absl::Status abort_intents(Storage& storage, std::string_view results_url, std::span<StoredRecord> records,
-                           TimeUs lease_us);
+                           std::optional<TimeUs> min_wait_us);
 
 // Whether a later repetition of the operation may succeed.
 inline bool is_interruption(const absl::Status& status) {
@@ -63,6 +91,9 @@ inline bool is_interruption(const absl::Status& status) {
 // uploads whose ids no intent has. If it hits a later export, that one is ordered again.
 absl::Status abort_planned_uploads(Storage& storage, std::string_view results_url,
                                    std::span<const StoredRecord> records);
+
+// Aborts only the copies to .handoff/replaced/ that the marker of the S3 export `id` names.
+absl::Status abort_backup_uploads(Storage& storage, std::string_view results_url, const ExportId& id);
 
 // Also removes their markers, and the directories that become empty.
 absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids);

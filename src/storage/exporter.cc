@@ -15,18 +15,19 @@ class ExportProcedure {
       : context_(std::move(context)),
         is_s3_(is_s3),
         staged_export_(is_s3 ? make_s3_export(context_) : make_file_export(context_)) {
-    intent_.set_backup_name(fmt::format("{:016x}", hash_bytes(context_.order.receipt().job_token()).low));
+    intent_.set_backup_name(compute_backup_name(context_.order.receipt().job_token()));
+    intent_.set_lease_us(context_.lease_us);
   }
 
   // Returns the versions of the results. An export writes its marker and its intent before it lists the others, and so
   // does a submit with its epoch. Of two that race, at least one therefore sees the other.
   absl::StatusOr<std::vector<std::string>> write_results() {
     HANDOFF_RETURN_IF_ERROR(staged_export_->plan_uploads(&plan_));
-    HANDOFF_RETURN_IF_ERROR(write_marker());
+    HANDOFF_RETURN_IF_ERROR(context_.write_marker(plan_));
     may_have_unknown_uploads_ = is_s3_;
     HANDOFF_RETURN_IF_ERROR(staged_export_->start_uploads(&intent_));
     may_have_unknown_uploads_ = false;
-    HANDOFF_RETURN_IF_ERROR(context_.write_intent(intent_, get_record_url()));
+    HANDOFF_RETURN_IF_ERROR(context_.create_intent(intent_));
     HANDOFF_ASSIGN_OR_RETURN(obsolete_ids_, abort_predecessors());
     HANDOFF_RETURN_IF_ERROR(staged_export_->write_contents());
     may_have_published_ = true;
@@ -37,29 +38,29 @@ class ExportProcedure {
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> versions, write_results());
     // Nobody looks for the uploads of an export that has a receipt.
     if (const absl::Status status = staged_export_->abort_orphaned_uploads(); is_interruption(status)) return status;
-    pb::ExportRecord record;
-    *record.mutable_receipt() = make_receipt(versions);
-    HANDOFF_RETURN_IF_ERROR(context_.write_record(record, get_record_url()));
+    pb::ExportReceipt receipt = make_receipt(versions);
+    HANDOFF_RETURN_IF_ERROR(context_.write_receipt(receipt));
     remove_records(context_.storage, context_.results_url, obsolete_ids_).IgnoreError();
-    return record.receipt();
+    return receipt;
   }
 
   // Returns the error to report for `status`.
   absl::Status handle_failure(absl::Status status) {
     // A successor removes this export's files, which can fail any step. But a rule of the bucket or a restart of its
     // server may abort uploads too.
-    if (absl::IsAborted(status) || absl::IsPermissionDenied(status)) {
-      if (absl::IsAborted(status)) status = replace_code(status, absl::StatusCode::kUnavailable);
+    const bool has_foreign_record = absl::IsAlreadyExists(status);
+    if (absl::IsAborted(status) || absl::IsPermissionDenied(status) || has_foreign_record) {
+      if (!absl::IsPermissionDenied(status)) status = replace_code(status, absl::StatusCode::kUnavailable);
       if (absl::Status fence_status = context_.check_fence().status(); absl::IsAborted(fence_status))
         status = std::move(fence_status);
     }
     const DeadlineScope cleanup(kCleanupTimeoutUs);
     // A submit may have removed the marker while this process was paused, before the uploads started.
-    if (may_have_unknown_uploads_ && is_interruption(status)) write_marker().IgnoreError();
+    if (may_have_unknown_uploads_ && is_interruption(status)) context_.write_marker(plan_).IgnoreError();
     const absl::Status abort_status = is_s3_ ? abort_s3_export(context_.storage, context_.results_url, intent_)
                                              : abort_file_export(context_.results_url, context_.id, intent_);
     // Once a result may have changed, the intent must keep fencing the lower exports.
-    if (!abort_status.ok() || may_have_published_) return status;
+    if (!abort_status.ok() || may_have_published_ || has_foreign_record) return status;
     if (is_s3_) {
       // The marker stays, because it names the paths of the uploads whose ids have not arrived.
       context_.storage.remove_objects(std::array{get_record_url()}).IgnoreError();
@@ -70,9 +71,6 @@ class ExportProcedure {
   }
 
  private:
-  absl::Status write_marker() const {
-    return context_.write_intent(plan_, context_.id.get_marker_url(context_.results_url));
-  }
   std::string get_record_url() const { return context_.id.get_record_url(context_.results_url); }
 
   // Returns the exports whose records are obsolete once this one has its receipt: aborted ones, which would make the
@@ -86,7 +84,9 @@ class ExportProcedure {
     std::vector<ExportId> obsolete_ids;
     for (const auto& [id, record] : records) {
       if (record.has_intent() || id.epoch < context_.id.epoch) obsolete_ids.push_back(id);
-      if (id.epoch != context_.id.epoch) continue;
+      if (record.has_intent() && is_s3_)
+        HANDOFF_RETURN_IF_ERROR(abort_backup_uploads(context_.storage, context_.results_url, id));
+      if (id.epoch != context_.id.epoch || !context_.is_own_record(record)) continue;
       for (const pb::ExportReceipt::Result& result : record.receipt().results())
         context_.own_versions.emplace(result.path(), result.version());
       for (const pb::ExportIntent::Upload& upload : record.intent().uploads()) {
@@ -134,7 +134,8 @@ absl::Status Exporter::export_results(const pb::ExportResults& order, std::span<
   if (location.is_http())
     return make_storage_error(absl::StatusCode::kInvalidArgument, results_url, "results need an s3:// or file:// URL");
   const ExportId id = ExportId::from_task(order.task_name(), order.epoch(), order.sequence());
-  ExportProcedure procedure({*storage_, order, descriptors, results_url, id, lease_us},
+  ExportProcedure procedure({*storage_, order, descriptors, results_url, id, lease_us,
+                             compute_writer_id(order.receipt().job_token()), epoch_owners_},
                             location.scheme == UrlScheme::kS3);
   const absl::StatusOr<pb::ExportReceipt> receipt = procedure.write_results_and_receipt();
   if (!receipt.ok()) return procedure.handle_failure(receipt.status());
@@ -156,10 +157,11 @@ absl::Status remove_results(Storage& storage, const ResultRemoval& removal, Time
   const std::string results_url = join_url(removal.results_url, "");
   HANDOFF_ASSIGN_OR_RETURN(const Url location, parse_url(results_url));
   uint64_t sequence = 0;
+  EpochOwners epoch_owners;
   // A stall of half a lease before a deletion in S3 fails the attempt with kUnavailable.
   return retry_while_unavailable(lease_us, [&] {
     const ExportId id = ExportId::from_task(removal.task_name, removal.epoch, ++sequence);
-    ExportProcedure procedure({storage, order, descriptors, results_url, id, lease_us},
+    ExportProcedure procedure({storage, order, descriptors, results_url, id, lease_us, removal.epoch_id, epoch_owners},
                               location.scheme == UrlScheme::kS3);
     if (const absl::Status status = procedure.write_results().status(); !status.ok())
       return procedure.handle_failure(status);

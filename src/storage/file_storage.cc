@@ -204,7 +204,8 @@ absl::Status check_readable_file(const std::string& path) {
   if (!S_ISREG(status.st_mode))
     return make_storage_error(absl::StatusCode::kInvalidArgument, url, "it is neither a regular file nor a directory");
   if (::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0) return absl::OkStatus();
-  return convert_file_error(make_errno_status(errno, "read"), url);
+  if (errno == EACCES) return make_storage_error(absl::StatusCode::kPermissionDenied, url, "Permission denied");
+  return convert_file_error(make_errno_status(errno, "access"), url);
 }
 
 absl::Status make_synced_directories(const fs::path& directory, mode_t mode) {

@@ -113,6 +113,10 @@ absl::StatusOr<HttpResponse> exchange_messages(HttpSocket& socket, const HttpReq
   HANDOFF_ASSIGN_OR_RETURN(std::string head, format_head(request));
   const bool has_short_body = request.body.size() <= kMaxHeaderBytes;
   if (has_short_body) head += request.body;
+  socket.set_reset_on_close(true);
+  // A timer's thread would be paused together with this one.
+  if (request.send_deadline_us && get_time_us() >= *request.send_deadline_us)
+    return absl::DeadlineExceededError("the deadline of the request has passed");
   absl::Status send_status = socket.send_bytes(head);
   if (send_status.ok() && !has_short_body) send_status = socket.send_bytes(request.body);
   // A server may refuse a request and close the connection without reading the body.
@@ -123,6 +127,7 @@ absl::StatusOr<HttpResponse> exchange_messages(HttpSocket& socket, const HttpReq
     if (const absl::Status status = reader.read_response(parser); !status.ok())
       return send_status.ok() ? status : send_status;
     if (parser.response.status_code / 100 == 1) continue;
+    socket.set_reset_on_close(!send_status.ok());
     *is_reusable = send_status.ok() && parser.keep_alive() && !reader.has_pending_bytes();
     return std::move(parser.response);
   }

@@ -2,9 +2,11 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/clock.h"
 #include "base/status.h"
 #include "storage/url.h"
 
@@ -33,7 +35,8 @@ struct HttpRequest {
   Url url;
   HttpHeaders headers;  // Host and Content-Length are added.
   std::string_view body;
-  BodyHandler on_body;  // If empty, the body goes to HttpResponse::body.
+  BodyHandler on_body;                     // If empty, the body goes to HttpResponse::body.
+  std::optional<TimeUs> send_deadline_us;  // From then on, the request is not sent, and is kDeadlineExceeded.
 };
 
 }  // namespace handoff

@@ -143,6 +143,11 @@ absl::StatusOr<size_t> HttpSocket::receive_bytes(std::span<char> buffer) {
   }
 }
 
+void HttpSocket::set_reset_on_close(bool resets) {
+  const linger option{.l_onoff = resets ? 1 : 0, .l_linger = 0};
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
+
 bool HttpSocket::is_readable() const {
   pollfd entry{socket_.get(), POLLIN};
   return ::poll(&entry, 1, 0) != 0;

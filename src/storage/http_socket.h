@@ -36,6 +36,9 @@ class HttpSocket {
   // Returns 0 at the end of the stream.
   absl::StatusOr<size_t> receive_bytes(std::span<char> buffer);
 
+  // While set, a close or the death of this process discards the bytes that the server has not acknowledged. The kernel
+  // would otherwise deliver them after an outage of the network.
+  void set_reset_on_close(bool resets);
   // Between requests, this means that the server has closed the connection.
   bool is_readable() const;
 

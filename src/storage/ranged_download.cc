@@ -132,6 +132,12 @@ std::string remove_quotes(std::string_view etag) {
   return std::string(etag.size() >= 2 && etag.front() == '"' ? etag.substr(1, etag.size() - 2) : etag);
 }
 
+std::optional<absl::Time> parse_http_date(std::string_view text) {
+  absl::Time time;
+  return absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", std::string(text), &time, nullptr) ? std::optional(time)
+                                                                                         : std::nullopt;
+}
+
 absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpResponse& response) {
   if (response.status_code != kOk && response.status_code != kPartialContent) {
     // With 202, the server is still staging the file.
@@ -152,8 +158,8 @@ absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpRes
   const bool has_strong_etag = etag.size() > 2 && (etag.starts_with('"') || has_scheme(url, UrlScheme::kS3));
   info.change_stamp = info.version =
       has_strong_etag ? remove_quotes(etag) : fmt::format("{}@{}{}", *size_bytes, time_text, etag);
-  if (absl::Time time; absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", time_text, &time, nullptr))
-    info.changed_at_ns = info.modified_at_ns = absl::ToUnixNanos(time);
+  if (const std::optional<absl::Time> time = parse_http_date(time_text))
+    info.changed_at_ns = info.modified_at_ns = absl::ToUnixNanos(*time);
   info.is_executable = !response.get_header(kExecutableHeader).empty();
   info.link_target = unescape_url_text(response.get_header(kLinkHeader));
   return info;

@@ -1,6 +1,8 @@
 // The GET requests that S3 and HTTP share.
 #pragma once
 
+#include <absl/time/time.h>
+
 #include "storage/http_message.h"
 #include "storage/storage.h"
 
@@ -18,6 +20,7 @@ absl::StatusCode convert_http_status(int status_code);
 absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpResponse& response);
 
 std::string remove_quotes(std::string_view etag);
+std::optional<absl::Time> parse_http_date(std::string_view text);
 
 // Implements Storage::download_object with concurrent range requests, or with one request if the server ignores ranges.
 // A request that fails continues at its offset, for `retry_timeout_us`, or for as long as the download has run if that

@@ -6,6 +6,8 @@
 #include "base/sleep.h"
 #include "storage/export_records.h"
 #include "storage/parallel_calls.h"
+#include "storage/s3_upload.h"
+#include "storage/storage_errors.h"
 #include "storage/url.h"
 
 namespace handoff {
@@ -60,7 +62,7 @@ absl::StatusOr<std::vector<pb::ExportReceipt>> collect_receipts(Storage& storage
   }
   const auto get_key = [](const pb::ExportReceipt* receipt) {
     return std::tuple(receipt->epoch(), receipt->commit().journal_position(), receipt->sequence(),
-                      std::string_view(receipt->task_name()));
+                      std::string_view(receipt->task_name()), std::string_view(receipt->commit().job_token()));
   };
   std::ranges::sort(sources, {}, get_key);
   std::vector<pb::ExportReceipt> receipts;
@@ -77,7 +79,11 @@ ResultLocation::ResultLocation(Storage& storage, std::string_view results_url)
     : storage_(storage), url_(join_url(results_url, "")) {}
 
 absl::StatusOr<std::vector<uint64_t>> ResultLocation::list_epochs() const {
-  return list_manifest_epochs(storage_, url_);
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ListedManifest> manifests, list_manifests(storage_, url_));
+  std::vector<uint64_t> epochs;
+  epochs.reserve(manifests.size());
+  for (const ListedManifest& manifest : manifests) epochs.push_back(manifest.epoch);
+  return epochs;
 }
 
 absl::StatusOr<std::string> ResultLocation::read_manifest(uint64_t epoch) const {
@@ -85,7 +91,11 @@ absl::StatusOr<std::string> ResultLocation::read_manifest(uint64_t epoch) const 
 }
 
 absl::Status ResultLocation::create_epoch(uint64_t epoch, std::string_view manifest) const {
-  return storage_.create_object(get_manifest_url(url_, epoch), manifest);
+  const std::string url = get_manifest_url(url_, epoch);
+  const absl::Status status = storage_.create_object(url, manifest);
+  if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<uint64_t> epochs, list_epochs());
+  return std::ranges::binary_search(epochs, epoch) ? status : describe_unlisted_object(url);
 }
 
 absl::StatusOr<std::vector<pb::ExportReceipt>> ResultLocation::abort_lower_exports(uint64_t epoch, TimeUs lease_us,
@@ -102,10 +112,10 @@ absl::Status ResultLocation::abort_unfinished_exports(uint64_t last_epoch) const
   for (const bool is_last_pass : {false, true}) {
     HANDOFF_ASSIGN_OR_RETURN(std::vector<StoredRecord> records, read_marked_records(storage_, url_, 0, last_epoch + 1));
     // Nothing reads the results next, so the abort need not wait for uploads that are just completing.
-    HANDOFF_RETURN_IF_ERROR(abort_intents(storage_, url_, records, /*lease_us=*/0));
+    HANDOFF_RETURN_IF_ERROR(abort_intents(storage_, url_, records, /*min_wait_us=*/std::nullopt));
     HANDOFF_RETURN_IF_ERROR(abort_planned_uploads(storage_, url_, records));
     const auto has_receipt = [](const StoredRecord& stored) { return stored.record.has_receipt(); };
-    if (is_last_pass || !url_.starts_with("s3://") || std::ranges::all_of(records, has_receipt)) break;
+    if (is_last_pass || !has_scheme(url_, UrlScheme::kS3) || std::ranges::all_of(records, has_receipt)) break;
     sleep_unless_stopped(CancellationScope::get_token(), kLateRequestUs);
   }
   return absl::OkStatus();
@@ -118,10 +128,57 @@ absl::StatusOr<std::vector<pb::ExportReceipt>> ResultLocation::read_receipts(uin
 }
 
 absl::Status ResultLocation::remove_receipts(uint64_t epoch) const {
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> ids, list_marked_ids(storage_, url_, 0, epoch));
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<ExportId> ids, list_marked_ids(storage_, url_, 0, epoch));
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<std::string> urls, list_bundle_urls(storage_, url_, 0, epoch));
+  if (has_scheme(url_, UrlScheme::kFile)) {
+    // For is_exported_directory, an intent stays until the next export of its task if it may have published a
+    // directory.
+    std::vector<StoredRecord> records;
+    for (ExportId& id : std::exchange(ids, {})) records.push_back({std::move(id)});
+    HANDOFF_RETURN_IF_ERROR(read_records(storage_, url_, records));
+    const auto is_directory = [&](const pb::ExportIntent::Upload& upload) {
+      return storage_.stat_object(url_ + upload.path()).value_or(ObjectInfo()).is_directory;
+    };
+    for (const auto& [id, record] : records) {
+      if (std::ranges::any_of(record.intent().uploads(), is_directory)) {
+        urls.push_back(id.get_marker_url(url_));
+      } else {
+        ids.push_back(id);
+      }
+    }
+  }
   HANDOFF_RETURN_IF_ERROR(remove_records(storage_, url_, ids));
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> bundle_urls, list_bundle_urls(storage_, url_, 0, epoch));
-  return storage_.remove_objects(bundle_urls);
+  return storage_.remove_objects(urls);
+}
+
+absl::StatusOr<bool> ResultLocation::is_exported_directory(std::string_view task_name, const std::string& path) const {
+  if (has_scheme(url_, UrlScheme::kS3)) {
+    const std::string directory_url = url_ + path + '/';
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries, storage_.list_objects(directory_url));
+    const absl::Status status = run_until_error(entries.size(), kSmallRequestConcurrency, [&](size_t index) {
+      if (entries[index].is_directory) return absl::OkStatus();
+      const absl::StatusOr<std::string> token =
+          read_upload_token(*storage_.get_s3_client(), directory_url + entries[index].name);
+      if (!token.ok()) return absl::IsNotFound(token.status()) ? absl::OkStatus() : token.status();
+      return token->empty() ? absl::AlreadyExistsError("") : absl::OkStatus();
+    });
+    if (!absl::IsAlreadyExists(status)) HANDOFF_RETURN_IF_ERROR(status);
+    return status.ok();
+  }
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<ExportId> ids,
+                           list_task_exports(storage_, url_, ExportId::from_task(task_name, 0, 0).task_hash));
+  std::vector<StoredRecord> records;
+  records.reserve(ids.size());
+  for (const ExportId& id : ids) records.push_back({id});
+  HANDOFF_RETURN_IF_ERROR(read_records(storage_, url_, records));
+  const auto has_path = [&](const auto& entry) { return entry.path() == path; };
+  const auto is_directory_result = [&](const auto& result) {
+    return has_path(result) && result.content().is_directory();
+  };
+  return std::ranges::any_of(records, [&](const StoredRecord& stored) {
+    return std::ranges::any_of(stored.record.intent().uploads(), has_path) ||
+           std::ranges::any_of(stored.record.receipt().results(), is_directory_result);
+  });
 }
 
 absl::StatusOr<std::vector<std::optional<ResultVersion>>> ResultLocation::read_result_versions(

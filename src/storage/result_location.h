@@ -17,12 +17,13 @@ class ResultLocation {
   // Returns the epochs that have a manifest, in ascending order.
   absl::StatusOr<std::vector<uint64_t>> list_epochs() const;
   absl::StatusOr<std::string> read_manifest(uint64_t epoch) const;
-  // Obtains `epoch`, or returns kAlreadyExists. `manifest` must differ from that of any other submit.
+  // Obtains `epoch`, or returns kAlreadyExists. `manifest` must differ from that of any other submit. Returns
+  // kInvalidArgument if the storage does not list it, because every export and resume depends on listings.
   absl::Status create_epoch(uint64_t epoch, std::string_view manifest) const;
 
-  // Requires that the caller has created `epoch`. Aborts the exports of lower epochs, and waits for `lease_us` if there
-  // were any in S3. From then on no such export changes a result. Returns the receipts of the epochs from
-  // `min_epoch` on, like read_receipts.
+  // Requires that the caller has created `epoch`. Aborts the exports of lower epochs, and waits for their leases, and
+  // at least for `lease_us`, if there were any in S3. From then on no such export changes a result. Returns the
+  // receipts of the epochs from `min_epoch` on, like read_receipts.
   absl::StatusOr<std::vector<pb::ExportReceipt>> abort_lower_exports(uint64_t epoch, TimeUs lease_us,
                                                                      uint64_t min_epoch = 0) const;
 
@@ -42,6 +43,9 @@ class ResultLocation {
   absl::StatusOr<std::vector<std::optional<ResultVersion>>> read_result_versions(
       std::span<const ResultPath> results) const;
 
+  // Whether only exports have written the directory at `path`, a result of `task_name` that no receipt may have. In S3,
+  // the objects show that, and in a file system the record of the export.
+  absl::StatusOr<bool> is_exported_directory(std::string_view task_name, const std::string& path) const;
   // Reads a result, and returns the size and the checksum that it would have as a replica. A directory in S3 passes
   // through the temporary directory.
   absl::StatusOr<FileDigest> hash_result(const ResultPath& result) const;

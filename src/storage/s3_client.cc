@@ -85,19 +85,38 @@ S3Client::Bucket& S3Client::get_bucket(const std::string& name) {
   return *bucket;
 }
 
+std::optional<absl::Time> S3Client::get_expiring_time(const Bucket& bucket, TimeUs arrival_us) {
+  constexpr TimeUs kSignatureLifetimeUs = 900 * kSecond;
+  const std::lock_guard lock(mutex_);
+  if (!bucket.clock_origin) return std::nullopt;
+  return *bucket.clock_origin + absl::Microseconds(std::min(arrival_us - kSignatureLifetimeUs, get_time_us()));
+}
+
 absl::StatusOr<HttpResponse> S3Client::attempt_request(const S3Request& request) {
   HANDOFF_ASSIGN_OR_RETURN(const Url object, parse_url(request.url));
   Bucket& bucket = get_bucket(object.authority);
   const auto exchange = [&]() -> absl::StatusOr<HttpResponse> {
+    std::optional<absl::Time> expiring_time;
+    if (request.deadline) expiring_time = get_expiring_time(bucket, request.deadline->arrival_us);
     for (bool has_moved = false, has_renewed = false;;) {
       const std::string region = (std::lock_guard(mutex_), std::string(bucket.region));
       HANDOFF_ASSIGN_OR_RETURN(const S3Credentials credentials, bucket.credential_source.get_credentials());
       HttpRequest message{request.method, {}, request.headers, request.body, request.on_body};
       HANDOFF_ASSIGN_OR_RETURN(message.url, make_s3_target(request, bucket.config.endpoint, region));
       if (!request.body.empty()) message.headers["content-md5"] = compute_content_md5(request.body);
-      if (!credentials.access_key_id.empty()) sign_s3_request(credentials, region, absl::Now(), &message);
+      if (!credentials.access_key_id.empty())
+        sign_s3_request(credentials, region, expiring_time.value_or(absl::Now()), &message);
+      if (request.deadline) message.send_deadline_us = request.deadline->send_us;
       HANDOFF_ASSIGN_OR_RETURN(HttpResponse response, bucket.http_client.send_request(message));
+      if (const std::optional<absl::Time> date = parse_http_date(response.get_header("date"))) {
+        const std::lock_guard lock(mutex_);
+        bucket.clock_origin = *date - absl::Microseconds(get_time_us());
+      }
       if (response.is_success()) return response;
+      // If an attempt may still be sent, this one was not late. So the server or its policy demands a newer signature.
+      if (convert_http_status(response.status_code) == absl::StatusCode::kPermissionDenied &&
+          std::exchange(expiring_time, std::nullopt))
+        continue;
       const XmlElement error = parse_xml(response.body).value_or(XmlElement());
       std::string_view named_region = response.get_header("x-amz-bucket-region");
       if (named_region.empty()) named_region = error.get_text("Region");

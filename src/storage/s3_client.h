@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <memory>
 
 #include "storage/credential_source.h"
@@ -7,6 +9,12 @@
 #include "storage/xml.h"
 
 namespace handoff {
+
+// For a request that must not take effect late. Both times are those of get_time_us.
+struct RequestDeadline {
+  TimeUs send_us = 0;     // From then on, no attempt is sent, and the request is kDeadlineExceeded.
+  TimeUs arrival_us = 0;  // From then on, the server refuses an attempt that is still in transit.
+};
 
 struct S3Request {
   std::string method = "GET";
@@ -16,6 +24,7 @@ struct S3Request {
   HttpHeaders headers;
   std::string_view body;
   BodyHandler on_body;
+  std::optional<RequestDeadline> deadline;
 };
 
 // Returns the URL to which a request goes. `region` matters only without an endpoint.
@@ -41,9 +50,13 @@ class S3Client {
     HttpClient http_client;
     CredentialSource credential_source{config};
     std::string region = config.region.empty() ? "us-east-1" : config.region;  // Guarded by `mutex_`.
+    // A lower bound of the server's clock at get_time_us() == 0, from its last Date header. Likewise guarded.
+    std::optional<absl::Time> clock_origin;
   };
 
   Bucket& get_bucket(const std::string& name);
+  // Returns the time for a signature that the server accepts only until `arrival_us`, if its clock is known.
+  std::optional<absl::Time> get_expiring_time(const Bucket& bucket, TimeUs arrival_us);
 
   const StorageConfig config_;
   std::mutex mutex_;

@@ -6,6 +6,7 @@
 #include "storage/result_version.h"
 #include "storage/s3_listing.h"
 #include "storage/s3_metadata.h"
+#include "storage/s3_storage.h"
 #include "storage/s3_upload.h"
 #include "storage/staged_export.h"
 #include "storage/storage_errors.h"
@@ -27,6 +28,7 @@ class S3Export final : public StagedExport {
   explicit S3Export(const ExportContext& context) : context_(context), client_(*context.storage.get_s3_client()) {}
 
   absl::Status plan_uploads(pb::ExportIntent* plan) override {
+    plan_ = plan;
     for (int index = 0; index < context_.order.results_size(); ++index) HANDOFF_RETURN_IF_ERROR(add_objects(index));
     std::ranges::sort(objects_, {}, &Object::path);
     for (const Object& object : objects_) plan->add_uploads()->set_path(object.path);
@@ -63,9 +65,12 @@ class S3Export final : public StagedExport {
     HANDOFF_RETURN_IF_ERROR(clear_paths());
     std::vector<ObjectInfo> entries(objects_.size());
     HANDOFF_RETURN_IF_ERROR(run_until_error(objects_.size(), kSmallRequestConcurrency, [&](size_t index) {
-      HANDOFF_ASSIGN_OR_RETURN(entries[index], objects_[index].upload->complete_upload());
+      HANDOFF_ASSIGN_OR_RETURN(entries[index], complete_object(objects_[index]));
       entries[index].name = objects_[index].path;
       return absl::OkStatus();
+    }));
+    HANDOFF_RETURN_IF_ERROR(run_until_error(context_.order.results_size(), kConcurrentFileCount, [&](size_t index) {
+      return check_result_is_listed(context_.order.results(index), entries);
     }));
     std::vector<std::string> versions;
     for (const pb::ExportResults::Result& result : context_.order.results())
@@ -102,6 +107,7 @@ class S3Export final : public StagedExport {
     int descriptor = -1;
     ArchiveMember member;
     std::optional<S3Upload> upload;
+    bool has_occupant = false;  // In the listing before its completion.
   };
 
   struct Backup {
@@ -162,6 +168,44 @@ class S3Export final : public StagedExport {
     return occupants;
   }
 
+  // For a key that a listing has lacked. Returns kInvalidArgument if it is hidden from listings, so that no export
+  // could keep or remove its object, and no resume would find it. Otherwise another writer has interfered.
+  absl::Status explain_unlisted_key(const std::string& path) const {
+    const std::string url = get_url(path);
+    const absl::Status status = context_.storage.stat_object(url).status();
+    if (!absl::IsNotFound(status)) HANDOFF_RETURN_IF_ERROR(status);
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> occupants, list_occupants(path));
+    HANDOFF_RETURN_IF_ERROR(context_.check_fence().status());
+    if (status.ok() && std::ranges::count(occupants, path, &ObjectInfo::name) == 0)
+      return describe_unlisted_object(url);
+    return make_storage_error(absl::StatusCode::kAborted, url, "the upload was aborted or its object was replaced");
+  }
+
+  // Replaces only an object that clear_paths has seen.
+  absl::StatusOr<ObjectInfo> complete_object(Object& object) const {
+    if (object.has_occupant) return object.upload->complete_upload();
+    absl::StatusOr<ObjectInfo> info = object.upload->complete_upload({{"if-none-match", "*"}});
+    if (!absl::IsAborted(info.status())) return info;
+    // SeaweedFS also fails the condition for a directory whose last key was deleted.
+    if (absl::IsNotFound(context_.storage.stat_object(get_url(object.path)).status()))
+      return object.upload->complete_upload();
+    return explain_unlisted_key(object.path);
+  }
+
+  absl::Status check_result_is_listed(const pb::ExportResults::Result& result,
+                                      std::span<const ObjectInfo> written) const {
+    if (result.content().is_absent()) return absl::OkStatus();
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> listed, list_occupants(result.path()));
+    const auto check_key = [&](const std::string& path) {
+      return std::ranges::binary_search(listed, path, {}, &ObjectInfo::name) ? absl::OkStatus()
+                                                                             : explain_unlisted_key(path);
+    };
+    if (!result.content().is_directory()) return check_key(result.path());
+    for (const ObjectInfo& file : select_directory(written, result.path() + '/'))
+      HANDOFF_RETURN_IF_ERROR(check_key(file.name));
+    return absl::OkStatus();
+  }
+
   // Sets backup->url, unless this job has written the occupant, or it has the bytes that replace it.
   absl::Status plan_backup(Backup* backup) const {
     const ObjectInfo& occupant = backup->occupant;
@@ -196,7 +240,7 @@ class S3Export final : public StagedExport {
   }
 
   // Only copies, because a completion replaces the object atomically, and a deletion could hit a successor's object.
-  // The intent names each copy before it starts, so that whoever aborts this export finds its upload.
+  // The marker names each copy before it starts, so that whoever aborts this export finds its upload.
   absl::Status back_up_objects(std::vector<Backup> backups) {
     const auto is_done = [](const Backup& backup) { return backup.url.empty(); };
     while (true) {
@@ -206,27 +250,29 @@ class S3Export final : public StagedExport {
       }));
       std::erase_if(backups, is_done);
       if (backups.empty()) return absl::OkStatus();
-      for (const Backup& backup : backups)
-        intent_->add_uploads()->set_path(backup.url.substr(context_.results_url.size()));
-      HANDOFF_RETURN_IF_ERROR(context_.write_intent(*intent_, context_.id.get_record_url(context_.results_url)));
+      for (const Backup& backup : backups) {
+        for (pb::ExportIntent* uploads : {plan_, intent_})
+          uploads->add_uploads()->set_path(backup.url.substr(context_.results_url.size()));
+      }
+      HANDOFF_RETURN_IF_ERROR(context_.write_marker(*plan_));
       HANDOFF_RETURN_IF_ERROR(run_until_error(backups.size(), kConcurrentFileCount,
                                               [&](size_t index) { return copy_backup(&backups[index]); }));
       std::erase_if(backups, is_done);
     }
   }
 
-  // No abort stops a deletion. A successor waits for one lease, so each batch follows a check within half of that.
+  // No abort stops a deletion. A successor waits for more than one lease, so each batch is sent within half a lease
+  // after a check of the fence, and its signature expires after a whole one.
   absl::Status remove_surplus_objects(std::span<const std::string> urls) const {
     for (size_t index = 0; index < urls.size(); index += kRemovalBatchCount) {
-      const TimeUs deadline_us = get_time_us() + context_.lease_us / 2;
+      const TimeUs checked_at_us = get_time_us();
       HANDOFF_RETURN_IF_ERROR(context_.check_fence().status());
-      const TimeUs remaining_us = deadline_us - get_time_us();
-      const DeadlineScope scope(remaining_us);
+      const RequestDeadline deadline{checked_at_us + context_.lease_us / 2, checked_at_us + context_.lease_us};
+      // Resets the connection of a request that has no reply by then.
+      const DeadlineScope scope(deadline.send_us - get_time_us());
       const absl::Status status =
-          remaining_us <= 0
-              ? absl::CancelledError()
-              : context_.storage.remove_objects(urls.subspan(index, std::min(kRemovalBatchCount, urls.size() - index)));
-      if (absl::IsCancelled(status))
+          remove_s3_objects(client_, urls.subspan(index, std::min(kRemovalBatchCount, urls.size() - index)), deadline);
+      if (absl::IsCancelled(status) || absl::IsDeadlineExceeded(status))
         return make_storage_error(absl::StatusCode::kUnavailable, urls[index], "its removal has exceeded half a lease");
       HANDOFF_RETURN_IF_ERROR(status);
     }
@@ -247,7 +293,11 @@ class S3Export final : public StagedExport {
                                 !context_.own_versions.contains({path, compute_version(occupants[index], path)});
       for (const ObjectInfo& occupant : occupants[index]) {
         if (needs_backup) backups.push_back({occupant});
-        if (find_object(occupant.name) == nullptr) surplus_urls.push_back(get_url(occupant.name));
+        if (const Object* object = find_object(occupant.name)) {
+          objects_[object - objects_.data()].has_occupant = true;
+        } else {
+          surplus_urls.push_back(get_url(occupant.name));
+        }
       }
     }
     const absl::Status status = back_up_objects(std::move(backups));
@@ -255,11 +305,13 @@ class S3Export final : public StagedExport {
     if (absl::IsNotFound(status) || absl::IsFailedPrecondition(status))
       return replace_code(status, absl::StatusCode::kAborted);
     HANDOFF_RETURN_IF_ERROR(status);
-    return remove_surplus_objects(surplus_urls);
+    // If the location was deleted during the uploads, its next submit has found no intent to abort.
+    return surplus_urls.empty() ? context_.check_epoch() : remove_surplus_objects(surplus_urls);
   }
 
   const ExportContext& context_;
   S3Client& client_;
+  pb::ExportIntent* plan_ = nullptr;
   pb::ExportIntent* intent_ = nullptr;
   std::vector<Object> objects_;  // Sorted by path.
 };

@@ -61,15 +61,17 @@ absl::StatusOr<std::vector<ListedUpload>> list_uploads(S3Client& client, std::st
   HANDOFF_ASSIGN_OR_RETURN(const Url prefix, parse_url(url));
   S3Request request{
       .url = std::string(url), .is_for_bucket = true, .query = {{"prefix", prefix.path}, {"uploads", ""}}};
+  // Only where it is needed, because SeaweedFS confirms this parameter without escaping the keys.
+  if (!is_xml_text(prefix.path)) request.query["encoding-type"] = "url";
   for (bool is_truncated = true; is_truncated;) {
     HANDOFF_ASSIGN_OR_RETURN(const XmlElement listing, client.request_xml(request));
     for (const XmlElement& upload : listing.children) {
-      const std::string_view key = upload.get_text("Key");
+      const std::string key = decode_key(listing, upload.get_text("Key"));
       if (key.empty() || (url.ends_with('/') ? !key.starts_with(prefix.path) : key != prefix.path)) continue;
       uploads.push_back({fmt::format("s3://{}/{}", prefix.authority, key), std::string(upload.get_text("UploadId"))});
     }
     is_truncated = listing.get_text("IsTruncated") == "true";
-    request.query["key-marker"] = listing.get_text("NextKeyMarker");
+    request.query["key-marker"] = decode_key(listing, listing.get_text("NextKeyMarker"));
     request.query["upload-id-marker"] = listing.get_text("NextUploadIdMarker");
   }
   return uploads;

@@ -1,5 +1,7 @@
 #include "storage/s3_storage.h"
 
+#include <deque>
+
 #include "storage/deadline_scope.h"
 #include "storage/parallel_calls.h"
 #include "storage/part_pipeline.h"
@@ -23,7 +25,52 @@ absl::Status check_object_url(std::string_view url) {
   return make_storage_error(absl::StatusCode::kInvalidArgument, url, "it names a bucket instead of an object");
 }
 
+// `keys` are in the bucket of `url`, which is that of the first one.
+absl::Status remove_keys(S3Client& client, const std::string& url, std::span<const std::string> keys,
+                         std::optional<RequestDeadline> deadline) {
+  if (keys.size() == 1) {
+    const absl::Status status = client.send_request({.method = "DELETE", .url = url, .deadline = deadline}).status();
+    return absl::IsNotFound(status) ? absl::OkStatus() : status;
+  }
+  std::string body = "<Delete><Quiet>true</Quiet>";
+  for (const std::string& key : keys) body += fmt::format("<Object><Key>{}</Key></Object>", escape_xml_text(key));
+  body += "</Delete>";
+  return client
+      .request_xml({.method = "POST",
+                    .url = url,
+                    .is_for_bucket = true,
+                    .query = {{"delete", ""}},
+                    .body = body,
+                    .deadline = deadline})
+      .status();
+}
+
 }  // namespace
+
+absl::Status remove_s3_objects(S3Client& client, std::span<const std::string> urls,
+                               std::optional<RequestDeadline> deadline) {
+  struct Batch {
+    std::string first_url;
+    std::string bucket;
+    std::vector<std::string> keys;
+  };
+  std::deque<Batch> batches;
+  for (const std::string& url : urls) {
+    HANDOFF_RETURN_IF_ERROR(check_object_url(url));
+    HANDOFF_ASSIGN_OR_RETURN(Url object, parse_url(url));
+    if (!is_xml_text(object.path)) {
+      batches.push_front({url, /*bucket=*/"", {std::move(object.path)}});
+      continue;
+    }
+    if (batches.empty() || batches.back().bucket != object.authority ||
+        batches.back().keys.size() == kMaxDeletedKeyCount)
+      batches.push_back({url, object.authority});
+    batches.back().keys.push_back(std::move(object.path));
+  }
+  return run_until_error(batches.size(), kConcurrentDeletionCount, [&](size_t index) {
+    return remove_keys(client, batches[index].first_url, batches[index].keys, deadline);
+  });
+}
 
 absl::StatusOr<ObjectInfo> S3Storage::stat_object(std::string_view url) {
   HANDOFF_RETURN_IF_ERROR(check_object_url(url));
@@ -103,37 +150,7 @@ absl::Status S3Storage::create_object(std::string_view url, std::string_view con
   return absl::IsFailedPrecondition(status) ? check_own_contents(url, contents) : status;
 }
 
-absl::Status S3Storage::remove_keys(const std::string& url, std::span<const std::string> keys) {
-  if (keys.size() == 1) {
-    const absl::Status status = client_.send_request({.method = "DELETE", .url = url}).status();
-    return absl::IsNotFound(status) ? absl::OkStatus() : status;
-  }
-  std::string body = "<Delete><Quiet>true</Quiet>";
-  for (const std::string& key : keys) body += fmt::format("<Object><Key>{}</Key></Object>", escape_xml_text(key));
-  body += "</Delete>";
-  return client_
-      .request_xml({.method = "POST", .url = url, .is_for_bucket = true, .query = {{"delete", ""}}, .body = body})
-      .status();
-}
-
-absl::Status S3Storage::remove_objects(std::span<const std::string> urls) {
-  struct Batch {
-    std::string first_url;
-    std::string bucket;
-    std::vector<std::string> keys;
-  };
-  std::vector<Batch> batches;
-  for (const std::string& url : urls) {
-    HANDOFF_RETURN_IF_ERROR(check_object_url(url));
-    HANDOFF_ASSIGN_OR_RETURN(Url object, parse_url(url));
-    if (batches.empty() || batches.back().bucket != object.authority ||
-        batches.back().keys.size() == kMaxDeletedKeyCount)
-      batches.push_back({url, object.authority});
-    batches.back().keys.push_back(std::move(object.path));
-  }
-  return run_until_error(batches.size(), kConcurrentDeletionCount,
-                         [&](size_t index) { return remove_keys(batches[index].first_url, batches[index].keys); });
-}
+absl::Status S3Storage::remove_objects(std::span<const std::string> urls) { return remove_s3_objects(client_, urls); }
 
 absl::Status S3Storage::remove_upload(std::string_view url) {
   HANDOFF_RETURN_IF_ERROR(check_object_url(url));

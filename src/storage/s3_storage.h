@@ -6,6 +6,10 @@
 
 namespace handoff {
 
+// Implements Storage::remove_objects.
+absl::Status remove_s3_objects(S3Client& client, std::span<const std::string> urls,
+                               std::optional<RequestDeadline> deadline = std::nullopt);
+
 class S3Storage final : public Storage {
  public:
   explicit S3Storage(StorageConfig config) : client_(std::move(config)) {}
@@ -24,9 +28,6 @@ class S3Storage final : public Storage {
   S3Client* get_s3_client() override { return &client_; }
 
  private:
-  // `keys` are in the bucket of `url`, which errors name.
-  absl::Status remove_keys(const std::string& url, std::span<const std::string> keys);
-
   S3Client client_;
 };
 

@@ -5,6 +5,7 @@
 #include "storage/parallel_calls.h"
 #include "storage/part_pipeline.h"
 #include "storage/ranged_download.h"
+#include "storage/s3_metadata.h"
 #include "storage/storage_errors.h"
 
 namespace handoff {
@@ -50,7 +51,11 @@ absl::Status abort_upload(S3Client& client, std::string_view url, std::string_vi
 // CopyObject would take one request, but few servers can make it depend on the absence of its target.
 absl::Status copy_object(S3Client& client, std::string_view source_url, const ObjectInfo& source,
                          std::string_view target_url) {
-  HANDOFF_ASSIGN_OR_RETURN(S3Upload upload, S3Upload::start(client, target_url));
+  HANDOFF_ASSIGN_OR_RETURN(HttpResponse description, request_headers(client, source_url));
+  // A link and an executable bit exist only in the metadata.
+  std::erase_if(description.headers,
+                [](const auto& header) { return header.first != kExecutableHeader && header.first != kLinkHeader; });
+  HANDOFF_ASSIGN_OR_RETURN(S3Upload upload, S3Upload::start(client, target_url, std::move(description.headers)));
   UploadReader no_bytes(target_url, -1, {0, hash_bytes("")});
   absl::Status status =
       source.size_bytes == 0 ? upload.upload_parts(no_bytes) : upload.copy_parts(source_url, source.size_bytes);

@@ -15,6 +15,8 @@ struct ExportContext {
   std::string results_url;
   ExportId id;
   TimeUs lease_us = 0;
+  uint64_t writer_id = 0;
+  EpochOwners& epoch_owners;
   // The path and the version of each result that this job has exported before.
   std::set<std::pair<std::string, std::string>> own_versions;
   // The path and the token of each S3 upload of this job's aborted exports, which may have completed.
@@ -23,9 +25,16 @@ struct ExportContext {
   FileDigest get_digest(size_t result_index) const;
   // Returns kDataLoss unless the replica has its digest. Leaves its descriptor at offset 0.
   absl::Status verify_replica(size_t result_index) const;
-  absl::Status write_record(pb::ExportRecord record, const std::string& url) const;
-  absl::Status write_intent(const pb::ExportIntent& intent, const std::string& url) const;
-  // Returns kAborted if a higher export or epoch exists, and otherwise the lower exports of the task.
+  absl::Status write_marker(const pb::ExportIntent& plan) const;
+  // Never replaces a record, so a request that arrives late leaves the receipt intact. Returns kAlreadyExists if a job
+  // from before a deletion of the location has a record with the same id.
+  absl::Status create_intent(const pb::ExportIntent& intent) const;
+  absl::Status write_receipt(const pb::ExportReceipt& receipt) const;
+  // Whether `record` is from the job of this export.
+  bool is_own_record(const pb::ExportRecord& record) const;
+  // Returns kAborted if a higher epoch exists, or this one belongs to another writer.
+  absl::Status check_epoch() const;
+  // Also returns kAborted if the job has a higher export, and otherwise the lower exports of the task.
   absl::StatusOr<std::vector<ExportId>> check_fence() const;
 };
 
@@ -34,7 +43,7 @@ class StagedExport {
  public:
   virtual ~StagedExport() = default;
 
-  // Adds the paths of the uploads that start_uploads will create to `plan`.
+  // Adds the paths of the uploads that start_uploads will create to `plan`, which must outlive this object.
   virtual absl::Status plan_uploads(pb::ExportIntent* /*plan*/) { return absl::OkStatus(); }
   // Creates what can be aborted, and adds it to `intent`, also if it fails midway. Writes no result's bytes. `intent`
   // must outlive this object, because publish_results adds the uploads of its backups.

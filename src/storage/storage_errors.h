@@ -23,6 +23,13 @@ inline absl::Status describe_changed_version(std::string_view url, std::string_v
                             fmt::format("it has changed and no longer has version={}", expected_version));
 }
 
+inline absl::Status describe_unlisted_object(std::string_view url) {
+  return make_storage_error(
+      absl::StatusCode::kInvalidArgument, url,
+      "it exists, but the server does not list it. That happens if the key has a doubled slash, or lies below "
+      "another object or its delete marker; delete all versions of that object, or choose another URL");
+}
+
 inline absl::Status describe_long_listing(std::string_view url, size_t max_count) {
   return make_storage_error(absl::StatusCode::kOutOfRange, url, fmt::format("it has more than {} entries", max_count));
 }

@@ -41,6 +41,7 @@ bool is_http_url(std::string_view text) {
 }
 
 std::string normalize_url(std::string_view text) {
+  if (!is_url(text)) return std::string(text);
   const std::string scheme = get_scheme_name(text);
   return scheme + std::string(text.substr(0, text.find_last_not_of('/') + 1).substr(scheme.size()));
 }

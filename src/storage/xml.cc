@@ -50,6 +50,14 @@ std::optional<XmlElement> parse_xml(std::string_view text) {
   return std::move(builder.open_elements.front().children.front());
 }
 
+bool is_xml_text(std::string_view text) {
+  const auto is_forbidden = [](unsigned char byte) {
+    return byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r';
+  };
+  return std::ranges::none_of(text, is_forbidden) && text.find("\uFFFE") == text.npos &&
+         text.find("\uFFFF") == text.npos;
+}
+
 std::string escape_xml_text(std::string_view text) {
   std::string escaped;
   for (const char character : text) {

@@ -20,6 +20,8 @@ struct XmlElement {
 // Returns the root element, or nothing if `text` is malformed.
 std::optional<XmlElement> parse_xml(std::string_view text);
 
+// Whether XML 1.0 can hold the UTF-8 `text`. It has no escape for most control characters.
+bool is_xml_text(std::string_view text);
 std::string escape_xml_text(std::string_view text);
 
 }  // namespace handoff

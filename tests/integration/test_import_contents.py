@@ -175,4 +175,4 @@ def test_unreadable_file_is_refused(cluster, tmp_path):
     prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"] * (os.geteuid() == 0)
     validation = subprocess.run([*prefix, BINARY, "validate", job], capture_output=True, text=True)
     assert validation.returncode == 2
-    assert "reads.fq: read: Permission denied" in validation.stderr
+    assert "reads.fq: Permission denied" in validation.stderr
