@@ -7,9 +7,21 @@ from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
 from harness import wait_until
 
 
-def lose_producer_between_consumers(cluster, workload, producer_keys, early_keys):
+def destroy_workers(cluster, *names):
+    """Kills the workers and shows the scheduler their emptied directories, so that it awaits none of them."""
+    for name in names:
+        cluster.kill_worker(name)
+        cluster.scan_worker(name)  # The checker must see the replicas before they go.
+    cluster.wait_for_workers(names, "lost")
+    for name in names:
+        cluster.add_worker(name, "--reset")
+        cluster.kill_worker(name)
+    cluster.wait_for_workers(names, "lost")
+
+
+def lose_producer_between_consumers(cluster, workload, producer_keys, early_keys, *holder_arguments):
     """Delivers the result of `early`, and then loses the output that `late` has yet to read."""
-    cluster.add_worker("lost")
+    cluster.add_worker("lost", *holder_arguments)
     first, second = workload.add_task("producer", outputs={"first": 1000, "second": 1000}, **producer_keys)
     workload.add_task("grandchild", workload.add_task("early", [first], **early_keys), is_result=True)
     workload.add_task("late", [second], is_result=True, **pin_task(1))
@@ -39,7 +51,7 @@ def test_finished_consumers_rerun_only_if_needed(cluster, workload, is_random, r
 
 @pytest.mark.scheduler_arguments("--protect=none")
 def test_rerun_that_would_roll_back_a_never_task_is_rejected(cluster, workload):
-    lose_producer_between_consumers(cluster, workload, {"is_random": True}, {"rerun": "never"})
+    lose_producer_between_consumers(cluster, workload, {"is_random": True}, {"rerun": "never"}, "--ephemeral")
     errors = str(cluster.finish_workload(workload, "failed")["errors"])
     assert "early" in errors and "rerun=never" in errors
     cluster.check_promises("unexpected_end")
@@ -122,8 +134,7 @@ def test_spare_copies_of_a_file_stay_while_its_first_holders_are_disconnected(cl
 @pytest.mark.scheduler_arguments("--missing-input-timeout=1s")
 def test_consumer_fails_and_names_the_missing_input(cluster, workload, kind):
     name = submit_irreplaceable_input(cluster, workload, kind)
-    cluster.kill_worker("first")
-    cluster.kill_worker("second")
+    destroy_workers(cluster, "first", "second")
     cluster.add_worker("last", shape=1)
     status = cluster.finish_workload(workload, "failed")
     assert any("consumer" in error and name in error for error in status["errors"])
@@ -134,10 +145,8 @@ def test_consumer_fails_and_names_the_missing_input(cluster, workload, kind):
 @pytest.mark.scheduler_arguments("--missing-input-timeout=6s")
 def test_wait_for_a_missing_input_continues_across_scheduler_restarts(cluster, workload):
     submit_irreplaceable_input(cluster, workload, "never")
-    cluster.kill_worker("first")
-    cluster.kill_worker("second")
+    destroy_workers(cluster, "first", "second")
     cluster.add_worker("last", shape=1)
-    cluster.wait_for_workers(["first", "second"], "lost")
     job_id = cluster.get_json("jobs")[-1]["id"]
 
     def restart_and_get_errors():

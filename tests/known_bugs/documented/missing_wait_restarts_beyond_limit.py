@@ -12,7 +12,7 @@ OUTPUT_COUNT = 100 if IS_CONTROL else 1100
 
 def show_bug(cluster):
     cluster.start_scheduler("--lease=1s", "--missing-input-timeout=15s", "--protect=none")
-    holder = cluster.start_worker(name="holder")
+    holder = cluster.start_worker("--ephemeral", name="holder")
     outputs = [f"o{index:04}" for index in range(OUTPUT_COUNT)]
     command = f"cd out; touch o{{0000..{OUTPUT_COUNT - 1:04}}}"
     inputs = {"all": "make/*", "first": f"make/{outputs[0]}", "last": f"make/{outputs[-1]}"}

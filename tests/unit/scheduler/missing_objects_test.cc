@@ -13,7 +13,7 @@ constexpr uint64_t kHolderId = 2;
 const TimeUs kTimeoutUs = SchedulerOptions().missing_input_timeout_us;
 
 // Every test starts at the moment when the only holder of the outputs of a rerun=never task is declared lost.
-// Their consumer fits no worker, so it stays pending.
+// Their consumer fits no worker, so it stays pending. The holder is ephemeral, and so has no absence timeout.
 class MissingObjectsTest : public UnprotectedSchedulerTest {
  protected:
   void start_job(int output_count) {
@@ -23,6 +23,7 @@ class MissingObjectsTest : public UnprotectedSchedulerTest {
         fmt::format(R"({{"name":"make","command":"true","rerun":"never","outputs":[{}]}})", fmt::join(outputs, ",")) +
         "\n" + R"({"name":"read","command":"true","cpus":8,"inputs":["make/*"]})";
     responsive_worker_ids_ = {1, kHolderId};
+    ephemeral_worker_ids_ = {kHolderId};
     connect_worker(kHolderId);
     submit_job(compile_json_lines(job_text, {}).value().graph);
     advance_time(kSecond);

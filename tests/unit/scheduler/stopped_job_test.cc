@@ -67,6 +67,7 @@ TEST_F(StoppedJobTest, KeepsNeverResultThroughSchedulerRestart) {
 }
 
 TEST_F(StoppedJobTest, FailsAndNamesTheResultIfItsHolderStaysAway) {
+  ephemeral_worker_ids_ = {kHolderId};  // Any other has the absence timeout to return.
   stop_job_and_lose_holder("never");
   advance_time(options_.missing_input_timeout_us);
   EXPECT_EQ(get_status().state(), "failed");
