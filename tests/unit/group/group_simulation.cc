@@ -118,14 +118,19 @@ void GroupSimulation::handle_tick() {
 }
 
 void GroupSimulation::check_liveness() {
+  // A member learns only from the other's statuses that a record is on two disks.
+  const auto is_pair_healthy = [&](size_t first, size_t second) {
+    return members_[first].is_healthy() && members_[second].is_healthy() && world_.are_connected(first, second) &&
+           !members_[first].are_statuses_delayed(second) && !members_[second].are_statuses_delayed(first);
+  };
   const TimeUs now_us = world_.events.get_time();
   for (size_t third = 0; third < kGroupSize; ++third) {
     const size_t first = (third + 1) % kGroupSize;
     const size_t second = (third + 2) % kGroupSize;
-    // A member learns only from the other's statuses that a record is on two disks.
-    const bool are_connected = world_.are_connected(first, second) && !members_[first].are_statuses_delayed(second) &&
-                               !members_[second].are_statuses_delayed(first);
-    if (!members_[first].is_healthy() || !members_[second].is_healthy() || !are_connected) {
+    // A new group needs all three members until it has acknowledged its first record.
+    const bool lacks_third =
+        world_.acknowledged_ids.empty() && !(is_pair_healthy(first, third) && is_pair_healthy(second, third));
+    if (!is_pair_healthy(first, second) || lacks_third) {
       pair_healthy_since_us_[third] = now_us;
     }
     const TimeUs request_us = std::max(pair_healthy_since_us_[third], world_.answered_until_us);
