@@ -57,6 +57,7 @@ void Member::handle_tick() {
     transfer_leadership_without_contact();
     compact_log();
     advance_log();
+    report_missing_identity();
   }
   host_.publish_status(get_status());
 }
@@ -195,7 +196,8 @@ void Member::advance_log() {
   if (!log_) return;
   update_free_space();
   // The leader acknowledges only what is at least queued for its own journal, which a clean stop then completes.
-  log_->handle_sync(std::min(get_majority_revision(), membership_->received_revision), host_.get_time());
+  if (!find_member_without_identity())
+    log_->handle_sync(std::min(get_majority_revision(), membership_->received_revision), host_.get_time());
   if (std::optional<std::string> entry = log_->take_entry(host_.get_time())) {
     const auto finish_append = [this, log_count = log_count_](const absl::Status& status) {
       if (!log_ || log_count != log_count_) return;
@@ -232,6 +234,24 @@ void Member::update_free_space() {
   }
   free_space[index_] = copy_.space;
   log_->set_free_space(free_space);
+}
+
+std::optional<size_t> Member::find_member_without_identity() {
+  auto& awaits_identity = membership_->awaits_identity;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::JournalVersion& journal = index == index_ ? copy_.version : peers_[index].status.journal();
+    if (journal.generation() != 0) awaits_identity[index] = false;
+  }
+  const size_t index = std::ranges::find(awaits_identity, true) - awaits_identity.begin();
+  return index < kGroupSize ? std::optional(index) : std::nullopt;
+}
+
+void Member::report_missing_identity() {
+  constexpr TimeUs kNoticeIntervalUs = 10 * kSecond;
+  const std::optional<size_t> index = find_member_without_identity();
+  if (!index || !has_term_begun_ || host_.get_time() < next_notice_us_) return;
+  next_notice_us_ = host_.get_time() + kNoticeIntervalUs;
+  log_warning("the new group acknowledges nothing until member {} has stored the group's journal", *index + 1);
 }
 
 Revision Member::get_majority_revision() const {

@@ -94,6 +94,8 @@ class Member {
     TimeUs term_changed_at_us = 0;
     uint64_t election_count = 0;
     std::optional<TimeUs> commit_deadline_us;  // After an election, the term ends unless an entry commits by then.
+    // By member index, for a founder of a new group: it has not seen that member's journal get a generation's number.
+    std::array<bool, kGroupSize> awaits_identity{};
     std::array<uint64_t, kGroupSize> admitted_incarnations{};
     std::array<uint64_t, kGroupSize> served_checkpoint_requests{};  // In this term.
     bool is_admitting = false;
@@ -138,6 +140,9 @@ class Member {
   void queue_copy_command(CopyCommand command);
   void probe_idle_disk();
   bool can_peers_continue() const;
+  // Returns a member that would look like a new one if it alone survived. Until there is none, nothing is acknowledged.
+  std::optional<size_t> find_member_without_identity();
+  void report_missing_identity();
   Revision get_majority_revision() const;
   void compact_log();
   void update_free_space();

@@ -156,6 +156,7 @@ void Member::join_generation(const pb::Generation& generation, bool is_founder) 
                            .consensus = host_.start_consensus(generation, is_founder),
                            .received_revision = is_base ? kEmptyLogRevision : 0,
                            .last_entry_at_us = host_.get_time()};
+  membership_->awaits_identity.fill(is_founder && base.generation() == 0);
 }
 
 void Member::leave_generation(std::string_view reason) {

@@ -82,6 +82,17 @@ TEST_P(GroupScenarioTest, SingleSurvivorNeedsAConfirmation) {
   simulation_.wait_for_recovery();
 }
 
+TEST_P(GroupScenarioTest, NewGroupAcknowledgesNothingWhileAMemberLooksNew) {
+  const auto is_founded = [&] { return simulation_.get_member(0).get_status().has_generation(); };
+  ASSERT_TRUE(simulation_.run_until(is_founded, 20 * kSecond));
+  simulation_.get_member(2).hang_disk(15 * kSecond);
+  simulation_.run_for(10 * kSecond);
+  ASSERT_EQ(get_version(2).generation(), 0);
+  ASSERT_NE(get_version(0).generation(), 0);
+  EXPECT_EQ(simulation_.get_world().acknowledged_ids.size(), 0);
+  simulation_.wait_for_recovery();
+}
+
 TEST_P(GroupScenarioTest, BackupFromManyGenerationsAgoNeedsNoConfirmation) {
   simulation_.wait_for_recovery();
   simulation_.stop_members();
