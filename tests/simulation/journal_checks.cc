@@ -75,8 +75,8 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   record_disconnects();  // A session may have started and ended in this turn.
 }
 
-int64_t PromiseChecker::count_allowed_absence_timeouts(const JobScenario& job) const {
-  const bool awaits_worker = has_replaced_absent_worker_ || (job.predecessor_index && has_replaced_lost_holder_);
+int64_t PromiseChecker::count_allowed_absence_timeouts() const {
+  const bool awaits_worker = has_replaced_absent_worker_ || has_replaced_lost_holder_;
   const auto is_irreplaceable = [&](const std::string& url) { return irreplaceable_urls_.contains(url); };
   return (awaits_worker ? 1 : 0) + std::ranges::count_if(world_.object_store.damaged_urls, is_irreplaceable);
 }

@@ -72,7 +72,7 @@ class Observer {
   virtual void observe_space_wait(JobId) {}
   // Returns for how many absence timeouts the job may have had to wait, because a fault has replaced the directory of
   // an awaited worker or damaged a stored copy of an irreplaceable object.
-  virtual int64_t count_allowed_absence_timeouts(const JobScenario&) const { return 0; }
+  virtual int64_t count_allowed_absence_timeouts() const { return 0; }
   // The collector has synced a result.
   virtual void observe_result(const ObjectId&, const ObjectContent&) {}
 };

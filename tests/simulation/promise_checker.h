@@ -41,7 +41,7 @@ class PromiseChecker : public Observer {
   void observe_job_status(uint32_t job_index, const pb::JobStatus& status) override;
   void observe_refused_submit(uint32_t job_index, TimeUs request_time) override;
   void observe_space_wait(JobId id) override;
-  int64_t count_allowed_absence_timeouts(const JobScenario& job) const override;
+  int64_t count_allowed_absence_timeouts() const override;
   void observe_result(const ObjectId& id, const ObjectContent& content) override;
   void observe_store_write(uint32_t worker, const std::string& url, const ObjectContent& content) override;
   void observe_store_delete(uint32_t worker, const std::string& url) override;

@@ -96,8 +96,8 @@ class Simulation {
     for (size_t index = 0; index < clients_.size(); ++index) {
       const JobClient& client = clients_[index];
       const auto get_job_deadline = [&] {
-        return deadline + get_absence_timeout(scenario_.scheduler_options) *
-                              world_.observer->count_allowed_absence_timeouts(scenario_.jobs[index]);
+        return deadline +
+               get_absence_timeout(scenario_.scheduler_options) * world_.observer->count_allowed_absence_timeouts();
       };
       while (!client.get_final_status()) {
         if (world_.get_time() >= get_job_deadline() && cancel_waiting_job()) deadline += scenario_.deadline;
