@@ -85,6 +85,22 @@ void check_adopted_tasks(const JobHistory& job, const std::vector<bool>& is_reus
                     job.journaled.id, max_refused_bytes, admitted_bytes, adoptable_bytes);
 }
 
+// Whether an abandoned result descends from `object` through tasks that can rerun.
+bool leads_to_abandoned_result(const JobHistory& job, ObjectIndex object) {
+  std::vector<bool> is_derived(job.graph.get_object_count());
+  is_derived[object] = true;
+  for (const TaskIndex task : job.graph.get_topological_order()) {
+    if (job.get_rerun_mode(task) == RerunMode::kNever ||
+        std::ranges::none_of(job.graph.get_inputs(task), [&](ObjectIndex input) -> bool { return is_derived[input]; }))
+      continue;
+    for (const ObjectIndex output : job.graph.get_outputs(task)) {
+      if (job.journaled.objects[output].delivery == Delivery::kAbandoned) return true;
+      is_derived[output] = true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void PromiseChecker::apply_hold(JobHistory& job) {
@@ -236,9 +252,11 @@ void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
 bool PromiseChecker::must_keep_for_takeover(const JobHistory& job, ObjectIndex object) const {
   const auto has_failed = [&](TaskIndex consumer) { return job.journaled.tasks[consumer].has_omitted_outputs(); };
   const bool has_large_disks = world_.scenario.workers[0].disk_limit_bytes == WorkerSettings().disk_limit_bytes;
-  return job.graph.get_hold_on_failure_ms() > 0 && (has_large_disks || job.is_never_output(object)) &&
-         !job.journaled.tasks[job.graph.get_producer(object)].is_partial &&
-         std::ranges::any_of(job.graph.get_consumers(object), has_failed);
+  if (job.graph.get_hold_on_failure_ms() == 0 || job.journaled.tasks[job.graph.get_producer(object)].is_partial)
+    return false;
+  if (job.is_never_output(object) && leads_to_abandoned_result(job, object)) return true;
+  return std::ranges::any_of(job.graph.get_consumers(object), has_failed) &&
+         (has_large_disks || (is_irreplaceable(job, object) && !job.is_input_file(object)));
 }
 
 }  // namespace handoff::simulation

@@ -149,6 +149,8 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   if (record.may_have_replicas()) lost_holders_[worker_id] = world_.get_worker(record.name() + ":1").index;
   if (!std::exchange(is_live_[worker_id], record.is_live()) || record.is_live()) return;
   replicas_.record_loss(worker_id);
+  loss_times_[worker_id] = first_event_time_;
+  if (record.is_drained()) loss_times_.erase(worker_id);
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;
   // Other faults can delay a drain beyond its timeout. Each drain requested of the current process ends one session.
   const WorkerHost* host = world_.workers[worker]->get_host();
@@ -389,7 +391,7 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   // Only faults of all of its copies destroy a protected object. check_protection says which objects must become one.
   const auto entry = job.protected_objects.find(object);
   if (entry == job.protected_objects.end()) return true;
-  return !entry->second.has_intact_stored_copy &&
+  return !entry->second.has_intact_stored_copy && !has_awaited_holder(job, object) &&
          std::ranges::all_of(entry->second.holders, [&](uint32_t worker) { return replicas_.is_affected(worker); });
 }
 
@@ -489,7 +491,8 @@ void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent&
   JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.journaled.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
-  if (job.rewritten_tasks.contains(job.graph.get_producer(id.object)) || job.is_in_store(id.object)) return;
+  if (job.is_in_store(id.object)) return;
+  if (job.rewritten_tasks.contains(job.graph.get_producer(id.object)) && !is_irreplaceable(job, id.object)) return;
   if (job.has_stored_copy(id.object) && !job.is_never_output(id.object)) return;
   SIMULATION_EXPECT(!(job.is_needed(id.object) || must_keep_for_takeover(job, id.object)) ||
                         replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),

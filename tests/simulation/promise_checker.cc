@@ -8,8 +8,9 @@
 //   deletes without an order. A task fails only for a cause that really occurred. A task with rerun=never is done only
 //   once its outputs are protected, no order lowers that protection or an input file's, and its commit is never undone.
 //   Its unprotected outputs are discarded only by a rollback, or once their worker has lacked them or been lost for
-//   --missing-input-timeout. One faulty worker cannot destroy an object that has been protected. The outputs of a rerun
-//   may yield to it on disks that the job overfills.
+//   --missing-input-timeout. One faulty worker cannot destroy an object that has been protected. A lost worker has the
+//   absence timeout to return with it. The outputs of a rerun may yield to it on disks that the job overfills, unless
+//   a finished task with rerun=never descends from that task.
 // - Promise 4: 30 s after a job ends and the faults are over, no worker has its directory. A returning worker cleans up
 //   before it runs or serves.
 // - Promise 5: Two attempts of a task never run at once, and no lease ends later than one --lease after the scheduler

@@ -99,6 +99,10 @@ class PromiseChecker : public Observer {
   // Call when the outputs of `attempt_number` of a task with rerun=never are discarded before they are protected.
   void check_repeat_of_never_task(JobHistory& job, TaskIndex task, uint32_t attempt_number);
   void record_protected_objects(JobHistory& job) const;
+  // Whether `object` cannot be produced again, or a finished task with rerun=never would reject its other bytes.
+  static bool is_irreplaceable(const JobHistory& job, ObjectIndex object);
+  // Whether a worker that was lost within the absence timeout had a protecting copy of `object`, and still has it.
+  bool has_awaited_holder(const JobHistory& job, ObjectIndex object) const;
   // Whether the commit of `attempt` would roll back a finished task with rerun=never.
   bool contradicts_never_task(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const;
   // Returns the largest size for which healthy workers can hold the two copies of an output of `job` with rerun=never.
@@ -136,7 +140,8 @@ class PromiseChecker : public Observer {
   void apply_takeover_record(const pb::TakeoverRecord& record);
   // Call after the record with which `task` commits without an attempt.
   void apply_adoption(JobHistory& job, TaskIndex task);
-  // Whether a failed task reads `object`, and no job can lack its space.
+  // Whether a failed task reads `object`, and it is irreplaceable or no job can lack its space. Also true for an output
+  // of rerun=never from which an abandoned result is computed.
   bool must_keep_for_takeover(const JobHistory& job, ObjectIndex object) const;
 
   // admission_checks.cc.
@@ -176,8 +181,9 @@ class PromiseChecker : public Observer {
   TimeUs last_event_time_ = 0;
   std::vector<pb::JournalRecord> turn_events_;
   std::map<uint64_t, bool> is_live_;             // By worker id, as journaled.
+  std::map<uint64_t, TimeUs> loss_times_;        // By worker id, the last that the journal has.
   std::map<uint64_t, uint32_t> absent_workers_;  // By worker id, as journaled.
-  std::map<uint64_t, uint32_t> lost_holders_;    // Likewise, those that a takeover awaits.
+  std::map<uint64_t, uint32_t> lost_holders_;    // Likewise, those that may have irreplaceable objects.
   bool has_replaced_absent_worker_ = false;
   bool has_replaced_lost_holder_ = false;
   std::set<std::string> irreplaceable_urls_;  // The journal has at some time listed these for an irreplaceable object.

@@ -127,6 +127,38 @@ void PromiseChecker::record_protected_objects(JobHistory& job) const {
   }
 }
 
+bool PromiseChecker::is_irreplaceable(const JobHistory& job, ObjectIndex object) {
+  if (job.is_never_output(object) || job.is_input_file(object)) return true;
+  const TaskIndex producer = job.graph.get_producer(object);
+  if (job.get_rerun_mode(producer) != RerunMode::kConsistent || job.graph.get_settings(producer).is_upload)
+    return false;
+  std::vector<bool> is_descendant(job.graph.get_task_count());
+  is_descendant[producer] = true;
+  for (const TaskIndex task : job.graph.get_topological_order()) {
+    const auto is_derived = [&](ObjectIndex input) -> bool { return is_descendant[job.graph.get_producer(input)]; };
+    if (!job.journaled.tasks[task].has_committed() || std::ranges::none_of(job.graph.get_inputs(task), is_derived))
+      continue;
+    if (job.get_rerun_mode(task) == RerunMode::kNever) return true;
+    is_descendant[task] = true;
+  }
+  return false;
+}
+
+bool PromiseChecker::has_awaited_holder(const JobHistory& job, ObjectIndex object) const {
+  // An earlier copy of a directory may have a file that the scheduler does not know.
+  if (!job.protected_objects.contains(object) || count_faults({FaultKind::kStaleDisk}) > 0) return false;
+  return std::ranges::any_of(job.protected_objects.at(object).holders, [&](uint32_t worker) {
+    const uint64_t worker_id = replicas_.get_worker_id(worker);
+    const auto is_intact_copy = [&](const auto& file) {
+      return file.first.job == job.journaled.id && file.first.object == object && !file.second.is_corrupt;
+    };
+    return !world_.scenario.workers[worker].is_ephemeral && loss_times_.contains(worker_id) &&
+           !is_live_.at(worker_id) &&
+           turn_time_ < loss_times_.at(worker_id) + 30 * world_.scenario.scheduler_options.missing_input_timeout_us &&
+           std::ranges::any_of(world_.workers[worker]->disk.files, is_intact_copy);
+  });
+}
+
 bool PromiseChecker::contradicts_never_task(const JobHistory& job, TaskIndex task,
                                             const AttemptHistory& attempt) const {
   const TaskRow& row = job.journaled.tasks[task];

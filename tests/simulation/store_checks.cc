@@ -106,7 +106,7 @@ void PromiseChecker::apply_stored_copy_record(const pb::StoredCopyRecord& record
     batch_end_checks_.push_back([=, this, &job, attempt = job.journaled.objects[object].attempt] {
       if (job.journaled.tasks[job.graph.get_producer(object)].is_stale) return;
       // Corrupt transfers look like a corrupt copy, but must not cost the last one of an irreplaceable object.
-      const bool is_replaceable = !(job.is_never_output(object) || job.is_input_file(object)) ||
+      const bool is_replaceable = !is_irreplaceable(job, object) ||
                                   replicas_.has_listed_copy(job.journaled.id, object, content, /*accepts_cache=*/true);
       SIMULATION_EXPECT(job.journaled.objects[object].attempt != attempt ||
                             !(job.is_needed(object) || must_keep_for_takeover(job, object)) ||

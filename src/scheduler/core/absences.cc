@@ -6,6 +6,7 @@
 #include "scheduler/core/absences.h"
 
 #include "scheduler/core/journal.h"
+#include "scheduler/core/replaceability.h"
 
 namespace handoff {
 namespace {
@@ -37,15 +38,25 @@ uint64_t find_largest_limit(const State& state, const auto& indexes, const auto&
   return bytes;
 }
 
-// Returns the sorted outputs of rerun=never that `worker` has, even if no peer can reach them.
-std::vector<Key> list_never_outputs(const State& state, const WorkerEntry& worker) {
+// The replicas of a worker that left before the job's takeover have the ids of an earlier job.
+bool is_inventory_known(const WorkerEntry& worker, const Departure& departure, const Job& job) {
+  return departure.inventory_at != 0 && job.get_id() < worker.record.first_unknown_job();
+}
+
+bool may_have_object(const WorkerEntry& worker, const Departure& departure, const Job& job, Key key) {
+  return may_have_job_replicas(worker, job) &&
+         (!is_inventory_known(worker, departure, job) || std::ranges::binary_search(departure.irreplaceable_keys, key));
+}
+
+// Returns the sorted replicas of `worker` that may be irreplaceable, even if no peer can reach them.
+std::vector<Key> list_irreplaceable_keys(const State& state, const WorkerEntry& worker) {
   std::vector<Key> keys = worker.health.unreachable_replicas;
   for (const auto& [key, replica] : worker.replicas) {
     if (replica.is_present()) keys.push_back(key);
   }
   std::erase_if(keys, [&](Key key) {
     const Job* job = state.find_live_job(get_job_id(key));
-    return job == nullptr || !job->is_never_output(get_index(key));
+    return job == nullptr || !may_be_irreplaceable(*job, get_index(key));
   });
   std::ranges::sort(keys);
   return keys;
@@ -55,15 +66,15 @@ std::vector<Key> list_never_outputs(const State& state, const WorkerEntry& worke
 
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
   const bool is_unreported = worker.session == SessionState::kAwaited;
-  std::vector<Key> never_outputs = list_never_outputs(state, worker);
+  std::vector<Key> keys = list_irreplaceable_keys(state, worker);
   const bool has_replicas =
-      is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty() || !never_outputs.empty());
+      is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty() || !keys.empty());
   const bool keeps_directory = !worker.record.is_replaced() && !worker.record.is_ephemeral();
   const bool is_expected = keeps_directory && (is_unreported || worker.is_restart_expected() ||
                                                (worker.record.is_draining() && has_replicas));
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_is_absent(is_expected);
-    record.set_may_have_replicas(keeps_directory && has_replicas && (is_expected || !never_outputs.empty()));
+    record.set_may_have_replicas(keeps_directory && has_replicas && (is_expected || !keys.empty()));
     if (!is_unreported) record.set_first_unknown_job(get_next_job_id(state));
   });
   state.departures.erase(worker.index);
@@ -72,7 +83,7 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained) 
   // The other replicas of an unreachable worker are not listed.
   state.departures[worker.index] = {get_absence_timeout(state.options),
                                     worker.is_unreachable() || is_unreported ? 0 : worker.last_heard_at,
-                                    std::move(never_outputs)};
+                                    std::move(keys)};
 }
 
 void record_location(State& state, const WorkerEntry& worker, uint64_t location_id) {
@@ -111,7 +122,9 @@ void restore_absences(State& state) {
 }
 
 void expire_absences(State& state) {
-  const TimeUs elapsed_us = state.was_paused() || state.live_workers.empty() ? 0 : state.now - state.last_tick_at;
+  const TimeUs elapsed_us = state.was_paused() || !state.hears_workers() ? 0 : state.now - state.last_tick_at;
+  state.wait_clock_us += elapsed_us;
+  absl::erase_if(state.unreadable_replicas, [&](const auto& entry) { return entry.second <= state.wait_clock_us; });
   for (Departure& departure : state.departures | std::views::values) departure.remaining_us -= elapsed_us;
   absl::erase_if(state.departures, [&](const auto& entry) {
     const WorkerEntry& worker = state.get_worker(entry.first);
@@ -146,11 +159,7 @@ const WorkerEntry* find_unlisted_holder(const State& state, const Job& job, Obje
       return &state.get_worker(index);
   }
   for (const auto& [index, departure] : state.departures) {
-    const WorkerEntry& worker = state.get_worker(index);
-    // The replicas of a worker that left before the job's takeover have the ids of an earlier job.
-    const bool is_known = departure.inventory_at != 0 && job.get_id() < worker.record.first_unknown_job();
-    if (may_have_job_replicas(worker, job) && (!is_known || std::ranges::binary_search(departure.never_outputs, key)))
-      return &worker;
+    if (may_have_object(state.get_worker(index), departure, job, key)) return &state.get_worker(index);
   }
   return nullptr;
 }
@@ -164,13 +173,45 @@ std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job
   return time;
 }
 
+bool has_unknown_inventory(const State& state, const Job& job) {
+  return std::ranges::any_of(state.departures, [&](const auto& entry) {
+    const WorkerEntry& worker = state.get_worker(entry.first);
+    return !is_absent(worker) && may_have_job_replicas(worker, job) && !is_inventory_known(worker, entry.second, job);
+  });
+}
+
+bool find_awaited_object(const State& state, const Job& job, absl::FunctionRef<bool(ObjectIndex)> is_match) {
+  for (const auto& [index, departure] : state.departures) {
+    if (!may_have_job_replicas(state.get_worker(index), job)) continue;
+    const auto keys = std::ranges::equal_range(departure.irreplaceable_keys, job.get_id(), {}, get_job_id);
+    if (std::ranges::any_of(keys, is_match, get_index)) return true;
+  }
+  return std::any_of(state.unreadable_replicas.lower_bound(job.get_key(0)),
+                     state.unreadable_replicas.upper_bound(job.get_key(kNone)),
+                     [&](const auto& entry) { return is_match(get_index(entry.first)); });
+}
+
+bool may_regain_lost_object(const State& state, const Job& job) {
+  return find_oldest_absent_inventory(state, job) || has_unknown_inventory(state, job) ||
+         find_awaited_object(state, job, [&](ObjectIndex object) { return job.is_lost(object); });
+}
+
+bool has_departed_holder(const State& state) {
+  return std::ranges::any_of(state.departures | std::views::keys,
+                             [&](WorkerIndex index) { return state.get_worker(index).record.may_have_replicas(); });
+}
+
 TimeUs get_remaining_absence(const State& state, const Job& job, Key key) {
   const auto missing_since = state.missing_since.find(key);
   if (missing_since == state.missing_since.end()) return 0;
-  TimeUs remaining_us = 0;
+  const bool is_saved = job.get_row(job.graph->get_producer(get_index(key))).has_committed();
+  const auto unreadable = state.unreadable_replicas.find(key);
+  TimeUs remaining_us =
+      is_saved && unreadable != state.unreadable_replicas.end() ? unreadable->second - state.wait_clock_us : 0;
   for (const auto& [index, departure] : state.departures) {
     const WorkerEntry& worker = state.get_worker(index);
-    if (is_absent(worker) && may_have_job_replicas(worker, job) && missing_since->second >= departure.inventory_at)
+    if (is_absent(worker) ? may_have_job_replicas(worker, job) && missing_since->second >= departure.inventory_at
+                          : is_saved && may_have_object(worker, departure, job, key))
       remaining_us = std::max(remaining_us, departure.remaining_us);
   }
   return remaining_us;

@@ -3,8 +3,10 @@
 // returns or the absence timeout ends, no step is taken that its return could not undo.
 //
 // A worker that has crashed or been cut off is not absent. For the same timeout, its disk still counts as available,
-// and a takeover waits for its outputs of rerun=never.
+// and it is awaited for the irreplaceable objects that it had. So is a worker that cannot read such a replica.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include "scheduler/core/state.h"
 
@@ -21,7 +23,7 @@ void record_location(State& state, const WorkerEntry& worker, uint64_t location_
 // After a scheduler restart, each journaled absence gets the whole timeout. A worker that exited in mid-drain under an
 // earlier release, which journaled no absences, becomes absent.
 void restore_absences(State& state);
-// Counts only the time in which the scheduler runs and has a worker. Call before the tick sets last_tick_at.
+// Advances State::wait_clock_us and the absences. Call before the tick sets last_tick_at.
 void expire_absences(State& state);
 
 std::vector<std::string> list_absent_workers(const State& state);
@@ -33,7 +35,16 @@ const WorkerEntry* find_unlisted_holder(const State& state, const Job& job, Obje
 // Returns the earliest Departure::inventory_at of the absent workers that may return with replicas of `job`, or of a
 // job that it has taken over.
 std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job);
-// Returns for how much longer those workers suspend the wait for the missing object `key`.
+// Whether a worker may return with any irreplaceable object of `job`, because its replicas are not known.
+bool has_unknown_inventory(const State& state, const Job& job);
+// Calls `is_match` for the irreplaceable objects of `job` with which a worker is known to be able to return, until it
+// is true. Returns whether it was.
+bool find_awaited_object(const State& state, const Job& job, absl::FunctionRef<bool(ObjectIndex)> is_match);
+// Whether a worker may return with a lost object of `job`, and so make a rerun unnecessary that has failed for good.
+bool may_regain_lost_object(const State& state, const Job& job);
+// Whether any worker that has left may return with replicas.
+bool has_departed_holder(const State& state);
+// Returns for how much longer such workers suspend the wait for the missing object `key`.
 TimeUs get_remaining_absence(const State& state, const Job& job, Key key);
 // Returns the highest --disk-limit of the workers that may return, or 0. Nothing fails for the lack of such a disk.
 uint64_t get_largest_departed_disk_bytes(const State& state);

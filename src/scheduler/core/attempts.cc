@@ -108,18 +108,28 @@ bool is_next_memory_offered(const State& state, const Job& job, TaskIndex task, 
          });
 }
 
+// The cause is in the job file or in its sources, so the failure uses up the retries.
+bool is_permanent_failure(pb::Outcome outcome) {
+  return outcome == pb::OUTCOME_BACKGROUND_TIMEOUT || outcome == pb::OUTCOME_UNDECLARED_OUTPUT ||
+         outcome == pb::OUTCOME_LOG_REOPENED || outcome == pb::OUTCOME_SOURCE_CHANGED;
+}
+
+// Whether an attempt that ends with `outcome` leaves `task` without a retry.
+bool is_last_failure(const Job& job, TaskIndex task, pb::Outcome outcome) {
+  const bool uses_retry = outcome == pb::OUTCOME_FAILED || outcome == pb::OUTCOME_MISSING_OUTPUT ||
+                          outcome == pb::OUTCOME_TIMEOUT || outcome == pb::OUTCOME_OUT_OF_MEMORY;
+  return is_permanent_failure(outcome) ||
+         (uses_retry && job.get_row(task).failure_count >= job.graph->get_settings(task).retries);
+}
+
 void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report,
                     uint64_t reserved_bytes) {
   const pb::AttemptExit& exit = report.exit();
   const bool uses_retry = handle_failure_cause(state, job, task, worker, report, reserved_bytes);
   TaskRow row = job.get_row(task);
   row.failure_count += uses_retry ? 1 : 0;
-  if (exit.outcome() == pb::OUTCOME_BACKGROUND_TIMEOUT || exit.outcome() == pb::OUTCOME_UNDECLARED_OUTPUT ||
-      exit.outcome() == pb::OUTCOME_LOG_REOPENED || exit.outcome() == pb::OUTCOME_SOURCE_CHANGED ||
-      (uses_retry && exit.outcome() == pb::OUTCOME_CONTAINER_UNAVAILABLE)) {
-    // The cause is in the job file or in its sources, so the failure uses up the retries.
+  if (is_permanent_failure(exit.outcome()) || (uses_retry && exit.outcome() == pb::OUTCOME_CONTAINER_UNAVAILABLE))
     row.failure_count = job.graph->get_settings(task).retries + 1;
-  }
   // A program such as the JVM enforces its own limit, so any failure may be a lack of memory.
   if (exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY || (uses_retry && is_next_memory_offered(state, job, task, worker)))
     ++row.next_memory_step;
@@ -172,18 +182,20 @@ Verdict validate_report(const State& state, const Job& job, TaskIndex task, cons
   if (outcome == pb::OUTCOME_STORAGE_UNAVAILABLE) return Verdict::kOutage;
   const bool is_complete = outcome == pb::OUTCOME_SUCCEEDED &&
                            static_cast<uint32_t>(report.outputs_size()) == job.graph->get_output_count(task);
+  const auto is_accepted = [&] {
+    return matches_expected_digest(job, task, report) && !find_contradicted_task(job, task, report);
+  };
   // While a silent worker may return with the lost outputs, a rerun uses no retry and causes no rollback.
   if (row.has_committed() && !row.is_stale && (!is_complete || changes_outputs(job, task, report))) {
     if (can_discard_rerun(state, job, task)) return Verdict::kDiscard;
     if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(state, job, task))
       return Verdict::kDefer;
-    // An absent worker may return with the bytes from which a task with rerun=never has made its outputs.
-    if (is_complete && find_oldest_absent_inventory(state, job) && find_contradicted_task(job, task, report))
+    // The failure of the task is final, so it waits for a worker that may return with the lost outputs.
+    if ((is_complete ? !is_accepted() : is_last_failure(job, task, outcome)) && may_regain_lost_object(state, job))
       return Verdict::kDefer;
   }
   if (!is_complete) return Verdict::kFailure;
-  const bool is_reproduced = matches_expected_digest(job, task, report) && !find_contradicted_task(job, task, report);
-  return is_reproduced ? Verdict::kCommit : Verdict::kUnreproduced;
+  return is_accepted() ? Verdict::kCommit : Verdict::kUnreproduced;
 }
 
 }  // namespace

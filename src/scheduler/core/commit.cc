@@ -7,6 +7,7 @@
 #include "scheduler/core/exports.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
+#include "scheduler/core/replaceability.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
@@ -115,21 +116,6 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
     row = make_object_row(content, report.id().attempt());
   }
   return rows;
-}
-
-// Returns a finished task with rerun=never that has read any of `outputs`, or something that descends from them.
-std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs) {
-  absl::flat_hash_set<TaskIndex> visited_tasks;
-  while (job.booking.has_never_task && !outputs.empty()) {
-    const ObjectIndex output = outputs.back();
-    outputs.pop_back();
-    for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-      if (!job.get_row(consumer).has_committed() || !visited_tasks.insert(consumer).second) continue;
-      if (!job.can_rerun(consumer)) return consumer;
-      std::ranges::copy(job.get_outputs(consumer), std::back_inserter(outputs));
-    }
-  }
-  return std::nullopt;
 }
 
 // Returns the logs among `changed_outputs` whose readers rerun even if `task` has rerun=equivalent. Only a job of
@@ -294,7 +280,8 @@ bool is_saved(State& state, const Job& job, ObjectIndex output) {
   const auto may_have_space = [&](const WorkerEntry& worker) {
     return !worker.attempts.empty() || worker.replicas.contains(job.get_key(output)) ||
            worker.get_free_bytes() >= job.get_size(output) ||
-           std::cmp_greater_equal(count_obtainable_bytes(state, worker, EvictionCost::kNone, {}), job.get_size(output));
+           std::cmp_greater_equal(count_obtainable_bytes(state, worker, EvictionCost::kKeptLastCopy, {}),
+                                  job.get_size(output));
   };
   return protection.has_copy() && !may_gain_copy(state, job, output, may_have_space);
 }

@@ -34,6 +34,25 @@ uint64_t get_hold_duration_ms(const Job& job) {
   return is_incomplete_takeover || job.totals.has_blocked_upload() ? kIncompleteSubmitHoldMs : 0;
 }
 
+int64_t get_remaining_hold_ms(const State& state, const Job& job) {
+  return static_cast<int64_t>(get_hold_duration_ms(job)) - (state.now - job.hold_started_at) / kMillisecond;
+}
+
+int64_t get_hold_deadline_unix_ms(const State& state, const Job& job) {
+  constexpr int64_t kMaxDeviationMs = 60'000;
+  const int64_t journaled_ms = job.totals.held_until_unix_ms();
+  const int64_t expected_ms = state.unix_ms + get_remaining_hold_ms(state, job);
+  return job.is_held() && std::abs(expected_ms - journaled_ms) > kMaxDeviationMs ? expected_ms : journaled_ms;
+}
+
+void record_hold_progress(State& state, Job& job) {
+  const uint64_t interval_ms = std::clamp<uint64_t>(get_hold_duration_ms(job) / 20, 1, 60'000);
+  const auto elapsed_ms = static_cast<uint64_t>((state.now - job.hold_started_at) / kMillisecond);
+  if (elapsed_ms < job.totals.held_elapsed_ms() + interval_ms) return;
+  state.change_totals(job).set_held_elapsed_ms(elapsed_ms);
+  record_changed_totals(state);
+}
+
 void hold_job(State& state, Job& job) {
   const auto duration_ms = static_cast<int64_t>(get_hold_duration_ms(job));
   const std::string duration = format_duration(duration_ms * kMillisecond);
@@ -52,6 +71,7 @@ void hold_job(State& state, Job& job) {
     }
   }
   state.change_totals(job).set_held_until_unix_ms(state.unix_ms + duration_ms);
+  job.hold_started_at = state.now;
   state.held_jobs.insert(job.get_id());
   state.worklists.changed_jobs.insert(job.get_id());
   state.stall = {};

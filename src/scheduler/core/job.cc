@@ -29,6 +29,7 @@ void derive_references(Job& job, TaskIndex task) {
     if (!job.graph->is_result(output)) continue;
     ++job.counts.result_count;
     job.counts.delivered_result_count += job.journaled.objects[output].delivery == Delivery::kDelivered ? 1 : 0;
+    component.unsuccessful_count += job.journaled.objects[output].delivery == Delivery::kAbandoned ? 1 : 0;
     job.counts.absent_result_count +=
         job.journaled.objects[output].delivery == Delivery::kDelivered && job.is_absent(output) ? 1 : 0;
     if (!job.is_pending_result(output)) continue;
@@ -143,6 +144,14 @@ void derive_job_tables(Job& job) {
     if (job.can_rerun(task) && !job.tasks[task].has_never_descendant) continue;
     for (const ObjectIndex input : graph.get_inputs(task))
       job.tasks[graph.get_producer(input)].has_never_descendant = true;
+  }
+  for (const TaskIndex task : graph.get_topological_order()) {
+    const auto may_be_rejected = [&](ObjectIndex input) {
+      return job.tasks[graph.get_producer(input)].may_have_rejected_rerun;
+    };
+    job.tasks[task].may_have_rejected_rerun =
+        job.can_rerun(task) && (job.tasks[task].has_never_descendant || graph.get_expected_digest(task) != 0 ||
+                                std::ranges::any_of(graph.get_inputs(task), may_be_rejected));
   }
 }
 

@@ -40,6 +40,7 @@ struct Task {
       false;  // No input is prefetched for it. False once each entry of `inputs` has a present output.
   bool has_stale_ancestor = false;  // Set only for a committed task.
   bool has_never_descendant = false;
+  bool may_have_rejected_rerun = false;  // Its rerun or an ancestor's may have to reproduce the earlier bytes.
   bool needs_input_copies = false;
   bool has_refused_link = false;  // An attempt has ended with OUTCOME_LINK_REFUSED.
   bool has_booked_hint = false;   // Its consumers with copy_inputs have booked its hint, as its outputs are unknown.
@@ -67,7 +68,7 @@ static_assert(sizeof(Object) == 32);
 // Tasks that are connected through objects that can be recomputed. None of them reruns once `open_count` is zero.
 struct Component {
   uint32_t open_count = 0;          // Open tasks and undelivered results.
-  uint32_t unsuccessful_count = 0;  // Tasks with TaskRow::is_unsuccessful.
+  uint32_t unsuccessful_count = 0;  // Tasks with TaskRow::is_unsuccessful, and abandoned results.
   bool has_holds = false;
   TaskIndex first_task = kNone;  // Whose holds are not released. The others follow in Job::next_component_task.
 };
@@ -212,6 +213,7 @@ struct Job {
   uint64_t assigned_cpus = 0;         // An import counts as one, so this is 0 only if the job has no attempt.
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;
+  TimeUs hold_started_at = 0;       // If it is held. Later by the time for which no scheduler has run since.
   FailureStreak delivery_failures;  // While only a delivery can advance the job.
   uint64_t activity_count = 0;      // Its part of State::activity_count.
   // By max_failed_tasks or a submit_error. No task is ready, and the job ends once its results are collected.

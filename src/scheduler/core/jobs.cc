@@ -105,6 +105,7 @@ void activate_job(State& state, Job& job) {
   if (job.booking.copy_count != state.admission.copy_count) state.admission.outdated_profiles.insert(id);
   if (job.counts.open_upload_count > 0) state.uploading_jobs.insert(id);
   if (job.is_held()) state.held_jobs.insert(id);
+  job.hold_started_at = state.now - static_cast<TimeUs>(job.totals.held_elapsed_ms()) * kMillisecond;
   if (!job.totals.missing_objects().empty()) state.jobs_with_waits.insert(id);
   state.worklists.changed_jobs.insert(id);
   state.notify_change({Change::kJobStarted, job.get_key(0)});
@@ -321,7 +322,7 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   status.set_priority(job.graph->get_priority());
   status.set_state(job.counts.open_task_count > 0 && !job.is_stopped ? "running" : "collecting");
   if (job.is_held()) status.set_state("held");
-  status.set_held_until_unix_ms(job.totals.held_until_unix_ms());
+  status.set_held_until_unix_ms(get_hold_deadline_unix_ms(state, job));
   pb::TaskCounts& counts = *status.mutable_task_counts();
   counts.set_waiting(count_tasks(TaskState::kPending) - job.ready_task_count);
   counts.set_ready(job.ready_task_count);
@@ -431,7 +432,7 @@ void fail_job(State& state, Job& job) {
 void expire_held_jobs(State& state) {
   for (const JobId id : std::vector(state.held_jobs.begin(), state.held_jobs.end())) {
     Job& job = *state.find_live_job(id);
-    if (state.unix_ms >= job.totals.held_until_unix_ms()) end_job(state, job, "failed");
+    get_remaining_hold_ms(state, job) <= 0 ? end_job(state, job, "failed") : record_hold_progress(state, job);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "scheduler/core/absences.h"
 #include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/replaceability.h"
 
 namespace handoff {
 namespace {
@@ -32,6 +33,23 @@ bool update_totals(const State& state, Job& job) {
   return had_waits || !totals.missing_objects().empty();
 }
 
+// Sets the waits for the saved objects that a crashed worker may return with to `deadline`. Nothing has read an unsaved
+// output, so its task is repeated like one that was running.
+void restart_waits_for_holders(State& state, const Job& job, TimeUs deadline) {
+  const auto restart_wait = [&](ObjectIndex object) {
+    if (const auto wait = state.missing_objects.find(job.get_key(object));
+        wait != state.missing_objects.end() && may_be_irreplaceable(job, object) &&
+        job.get_row(job.graph->get_producer(object)).has_committed())
+      wait->second = deadline;
+    return false;
+  };
+  if (!has_unknown_inventory(state, job)) {
+    find_awaited_object(state, job, restart_wait);
+    return;
+  }
+  for (const Key key : get_missing_objects(state, job) | std::views::keys) restart_wait(get_index(key));
+}
+
 }  // namespace
 
 void start_missing_wait(State& state, const Job& job, ObjectIndex object) {
@@ -52,7 +70,9 @@ void end_missing_wait(State& state, Job& job, ObjectIndex object) {
 }
 
 void postpone_missing_deadlines(State& state) {
-  if (!state.was_paused()) return;
+  if (state.missing_objects.empty()) return;
+  const bool may_be_cut_off = !state.hears_workers() && (!state.live_workers.empty() || has_departed_holder(state));
+  if (!state.was_paused() && !may_be_cut_off) return;
   const TimeUs pause_us = state.now - state.last_tick_at;
   for (auto& [key, deadline] : state.missing_objects) {
     if (deadline <= state.last_tick_at) continue;
@@ -67,6 +87,9 @@ void restart_unreachable_waits(State& state) {
   absl::btree_map<JobId, TimeUs> inventory_times;
   for (const auto& [id, job] : state.live_jobs) {
     if (const std::optional<TimeUs> time = find_oldest_absent_inventory(state, *job)) inventory_times[id] = *time;
+    // The search is linear in the replicas of those workers, so it runs only when a wait would end.
+    const auto is_due = [&](const auto& entry) { return entry.second <= state.now; };
+    if (std::ranges::any_of(get_missing_objects(state, *job), is_due)) restart_waits_for_holders(state, *job, deadline);
   }
   for (auto& [key, object_deadline] : state.missing_objects) {
     const auto time = inventory_times.find(get_job_id(key));

@@ -11,10 +11,11 @@ namespace handoff {
 void start_missing_wait(State& state, const Job& job, ObjectIndex object);
 // A later loss of `object` gets the whole timeout, also after a restart.
 void end_missing_wait(State& state, Job& job, ObjectIndex object);
-// Extends the waits by the duration of a scheduler pause. Call before the tick sets last_tick_at.
+// Extends the waits by the time in which the scheduler was paused or heard no worker. Call before the tick sets
+// last_tick_at.
 void postpone_missing_deadlines(State& state);
-// Restarts the waits for the objects in each worker's `unreachable_replicas`, and for those that an absent worker
-// may have. Call before the deadlines are checked.
+// Restarts the waits for the objects in each worker's `unreachable_replicas`, and for those that an absent or
+// crashed worker may have. Call before the deadlines are checked.
 void restart_unreachable_waits(State& state);
 // Journals how long each wait has lasted, so that a scheduler restart does not start it anew.
 void record_missing_waits(State& state);

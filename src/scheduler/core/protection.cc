@@ -17,14 +17,30 @@ bool is_staying(const WorkerEntry& worker) {
   return worker.keeps_replicas() && worker.session != SessionState::kAwaited;
 }
 
+// The workers of one machine fail together, so they are in one zone even if they state different ones, or none.
+void assign_machine_zones(State& state) {
+  absl::flat_hash_map<uint64_t, std::string_view> zones;  // By machine_id, the highest stated one.
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (worker.machine_id == 0 || worker.zone_name.empty()) continue;
+    std::string_view& zone = zones[worker.machine_id];
+    zone = std::max<std::string_view>(zone, worker.zone_name);
+  }
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    const auto zone = zones.find(worker.machine_id);
+    worker.machine_zone = zone == zones.end() ? std::string_view(worker.zone_name) : zone->second;
+  }
+}
+
 // During the grace period one stated zone suffices, because an awaited worker may state another.
 bool has_two_zones(const State& state) {
   const std::string* first_zone = nullptr;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
-    if (!is_staying(worker) || worker.zone_name.empty()) continue;
-    if (state.is_in_grace_period() || (first_zone != nullptr && *first_zone != worker.zone_name)) return true;
-    first_zone = &worker.zone_name;
+    if (!is_staying(worker) || worker.machine_zone.empty()) continue;
+    if (state.is_in_grace_period() || (first_zone != nullptr && *first_zone != worker.machine_zone)) return true;
+    first_zone = &worker.machine_zone;
   }
   return false;
 }
@@ -85,7 +101,8 @@ Protection CopySet::predict_protection(const WorkerEntry& worker) const {
   if (first_worker_ != nullptr && first_worker_->data_address != worker.data_address) {
     const bool shares_machine = worker.machine_id != 0 && worker.machine_id == first_worker_->machine_id;
     spread = shares_machine ? Spread::kTwoWorkers : Spread::kTwoMachines;
-    if (uses_zones_ && worker.zone_name != first_worker_->zone_name) spread = Spread::kTwoZones;
+    if (uses_zones_ && !shares_machine && worker.machine_zone != first_worker_->machine_zone)
+      spread = Spread::kTwoZones;
   }
   return {std::max(protection_.spread, spread), protection_.is_persistent || !worker.record.is_ephemeral()};
 }
@@ -103,6 +120,7 @@ bool can_workers_protect(const State& state, const Job& job) {
 void measure_protection(State& state) {
   const ClusterProtection previous = state.protection;
   ClusterProtection& current = state.protection;
+  assign_machine_zones(state);
   current.uses_zones = has_two_zones(state);
   CopySet copies(current.uses_zones);
   const Protection max_protection = {current.uses_zones ? Spread::kTwoZones : Spread::kTwoMachines, true};

@@ -39,7 +39,7 @@ inline constexpr Protection kFullProtection = {Spread::kTwoZones, true};
 // The protection that copies on a set of workers give. The workers must outlive it.
 class CopySet {
  public:
-  // With `uses_zones`, workers with different values of --zone are in different failure domains.
+  // With `uses_zones`, only workers on machines of different zones are in different failure domains.
   explicit CopySet(bool uses_zones) : uses_zones_(uses_zones) {}
 
   void add_worker(const WorkerEntry& worker);

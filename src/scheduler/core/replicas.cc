@@ -1,6 +1,7 @@
 #include "scheduler/core/replicas.h"
 
 #include "scheduler/core/booking.h"
+#include "scheduler/core/last_copy_check.h"
 #include "scheduler/core/stored_copies.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/transitions.h"
@@ -152,6 +153,8 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
   const Object& entry = job.objects[object];
   const TaskIndex producer = job.graph->get_producer(object);
   const TaskRow& row = job.get_row(producer);
+  const bool is_last_copy = entry.present_count + entry.silent_count == 1 && !job.is_stored_durably(object);
+  if (is_last_copy && reason != DeleteReason::kSuperseded && !may_delete_last_copy(job, object)) return false;
   switch (reason) {
     case DeleteReason::kIncomplete:
       return false;

@@ -388,19 +388,24 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
   }
   // The store protects what the workers cannot. An upload also gets their copies, because it does not wait for that.
   const auto is_unreachable = [&](WorkerIndex index) { return state.get_worker(index).health.unreachable_count > 0; };
+  const bool is_draining = has_draining_holder(state, job, object);
+  const bool has_failed_write = std::ranges::any_of(job.objects[object].get_durable_holders(), [&](WorkerIndex index) {
+    return job.storage.get_queue(StorageKind::kCopy, index).failures.count > 0;
+  });
+  // A write may hang until the drain has ended, so a drain does not wait for its failure.
   if (is_protected &&
       (!can_workers_protect(state, job) ||
        std::ranges::any_of(job.objects[object].get_durable_holders(), is_unreachable)) &&
-      request_stored_copy(state, job, object) && job.is_never_output(object))
+      request_stored_copy(state, job, object) && job.is_never_output(object) && !is_draining && !has_failed_write)
     return;
   // measure_protection calls again once the workers can give more.
   if (protection.covers(get_target_protection(state, job, object))) return;
   // A drain, or an object that only a takeover would read, destroys nothing that a held job keeps.
-  const bool is_draining = has_draining_holder(state, job, object);
   const EvictionCost max_cost = is_draining || (!is_protected && job.objects[object].reference_count == 0)
                                     ? EvictionCost::kNone
                                     : EvictionCost::kKeptLastCopy;
-  const bool has_no_lasting_peer = job.has_store() && is_draining && do_all_workers_end_with_drain(state, job, object);
+  const bool has_no_lasting_peer =
+      job.has_store() && is_draining && !has_failed_write && do_all_workers_end_with_drain(state, job, object);
   if (!has_no_lasting_peer && !is_copy_deferred(state, job, object) &&
       add_durable_copy(state, job, object, kNone, max_cost))
     return;

@@ -13,6 +13,7 @@
 #include "scheduler/core/loss_evidence.h"
 #include "scheduler/core/preloads.h"
 #include "scheduler/core/recovery.h"
+#include "scheduler/core/replaceability.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/storage_orders.h"
@@ -461,7 +462,7 @@ void handle_ready(State& state, WorkerEntry& worker) {
 
 void record_contact(State& state, WorkerEntry& worker) {
   if (!state.is_responsive(worker)) state.notify_change({Change::kWorkerChanged, 0, worker.index});
-  worker.last_heard_at = state.now;
+  state.last_contact_at = worker.last_heard_at = state.now;
   set_silent(state, worker, false);
 }
 
@@ -493,8 +494,11 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
   worker.is_digest_comparable = false;
   if (replica == nullptr || !replica->is_present() || replica->attempt != id.attempt) return;
   Job& job = *state.find_live_job(id.job);
-  state.log_line(fmt::format("worker {} dropped its corrupt or missing replica of {} (job {})", worker.get_name(),
+  state.log_line(fmt::format("worker {} {} replica of {} (job {})", worker.get_name(),
+                             message.is_unreadable() ? "cannot read its" : "dropped its corrupt or missing",
                              job.graph->get_object_name(id.object), id.job));
+  if (message.is_unreadable() && may_be_irreplaceable(job, id.object))
+    state.unreadable_replicas[job.get_key(id.object)] = state.wait_clock_us + get_absence_timeout(state.options);
   forget_replica(state, job, id.object, worker);
   // That explains the failed downloads from this worker.
   if (!std::exchange(worker.health.may_be_failed_source, false)) return;

@@ -11,6 +11,7 @@
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
+#include "scheduler/core/held_jobs.h"
 #include "scheduler/core/jobs.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
@@ -155,18 +156,26 @@ bool fail_unfit_uploads(State& state, Job& job) {
   return job.uploads.unplaced.size() < count;
 }
 
-// Deletes the stored outputs of the job's first open task, if that is a rerun which fits without them.
+// Whether the replicas of `output` must outlast the rerun of its task.
+bool must_outlast_rerun(const Job& job, ObjectIndex output) {
+  return !job.objects[output].holders.empty() && !job.is_stored_durably(output) && must_keep_last_copy(job, output);
+}
+
+// Deletes the replaceable stored outputs of the job's first open task, if that is a rerun which fits without them.
 bool delete_rewritten_outputs(State& state, Job& job) {
   const TaskIndex task = get_front_task(job);
-  const auto is_stored = [&](ObjectIndex output) { return !job.objects[output].holders.empty(); };
-  if (!job.tasks[task].is_ready || !job.can_rerun(task) || std::ranges::none_of(job.get_outputs(task), is_stored) ||
+  if (!job.tasks[task].is_ready || !job.can_rerun(task) ||
       count_input_bytes(job, task) + get_booked_bytes(job, task) / job.get_booked_copy_count(task) >
           sum_disks(state).largest_bytes) {
     return false;
   }
+  std::vector<ObjectIndex> outputs;
+  std::ranges::copy_if(job.get_outputs(task), std::back_inserter(outputs), [&](ObjectIndex output) {
+    return !job.objects[output].holders.empty() && !must_outlast_rerun(job, output);
+  });
+  if (outputs.empty()) return false;
   add_job_event(state, job, "rerun", task, "the rerun needs the space of the outputs that it replaces");
-  for (const ObjectIndex output : job.get_outputs(task))
-    delete_all_replicas(state, job, output, DeleteReason::kRewritten);
+  for (const ObjectIndex output : outputs) delete_all_replicas(state, job, output, DeleteReason::kRewritten);
   return true;
 }
 
@@ -225,6 +234,24 @@ bool is_deadlocked(const State& state, std::span<Job* const> waiting_jobs) {
   });
 }
 
+// Whether the job lacks space that the last copy of an output takes only because no rerun can replace it: its first
+// open task is a rerun beside such an output, or some job keeps one for a takeover. Linear in the jobs with a hold.
+bool is_blocked_by_last_copies(const State& state, const Job& job) {
+  const auto has_kept_copy = [](const Job* other) {
+    const auto is_kept = [&](ObjectIndex object) {
+      return other->objects[object].reference_count == 0 && other->can_recompute(object) &&
+             must_outlast_rerun(*other, object);
+    };
+    return get_hold_duration_ms(*other) > 0 &&
+           std::ranges::any_of(std::views::iota(ObjectIndex{0}, other->graph->get_object_count()), is_kept);
+  };
+  const TaskIndex task = get_front_task(job);
+  const auto is_rewritten = [&](ObjectIndex output) { return must_outlast_rerun(job, output); };
+  return !state.options.has_fixed_workers &&
+         ((job.tasks[task].is_ready && std::ranges::any_of(job.get_outputs(task), is_rewritten)) ||
+          std::ranges::any_of(state.live_jobs | std::views::values, has_kept_copy));
+}
+
 // The last step. Returns whether a task or a job has failed.
 bool fail_hopeless_job(State& state, std::span<Job* const> waiting_jobs) {
   std::vector<Job*> jobs;
@@ -235,7 +262,7 @@ bool fail_hopeless_job(State& state, std::span<Job* const> waiting_jobs) {
   const bool has_deadlock = is_deadlocked(state, waiting_jobs);
   std::erase_if(jobs, [&](const Job* job) {
     if (exceeds_disks(state, *job, get_seen_disks(state, *job, disks))) return false;
-    if (!has_deadlock) return true;
+    if (!has_deadlock || is_blocked_by_last_copies(state, *job)) return true;
     // A job that is alone and cannot go on exceeds the present pool.
     if (job->booking.held_bytes == state.admission.held_bytes) return has_seen_larger_disks(state, *job, disks);
     return job->booking.held_bytes == 0 || get_largest_departed_disk_bytes(state) > 0;
@@ -344,6 +371,8 @@ std::string describe_space_wait(const State& state, const Job& job) {
     }
     if (must_keep_outputs(state, job)) {
       note += ", to keep its outputs with rerun=never";
+    } else if (is_blocked_by_last_copies(state, job)) {
+      note += ", to keep outputs whose rerun would be rejected if it wrote other bytes";
     } else if (has_seen_larger_disks(state, job, disks)) {
       const DiskTotals seen = get_seen_disks(state, job, disks);
       note += fmt::format(", because the workers have had disk limits of {} in all and {} at most",

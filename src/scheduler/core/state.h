@@ -79,8 +79,9 @@ struct StallState {
 // A worker that has left and may return. See absences.h.
 struct Departure {
   TimeUs remaining_us = 0;
-  TimeUs inventory_at = 0;         // The worker has no object that was already missing before this time.
-  std::vector<Key> never_outputs;  // Its replicas of those, sorted. Complete unless `inventory_at` is 0.
+  TimeUs inventory_at = 0;  // The worker has no object that was already missing before this time.
+  std::vector<Key>
+      irreplaceable_keys;  // Of its replicas with may_be_irreplaceable, sorted. Complete unless `inventory_at` is 0.
 };
 
 // A worker has yet to answer a CheckEnvironment.
@@ -142,6 +143,7 @@ struct State {
   // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
   absl::btree_set<WorkerIndex> unreported_workers;
   absl::btree_map<WorkerIndex, Departure> departures;
+  absl::btree_map<Key, TimeUs> unreadable_replicas;  // Their holders are awaited until then, on `wait_clock_us`.
   absl::btree_map<WorkerIndex, TimeUs> cleanup_start_times;  // The first heartbeats after a Welcome, until Ready.
   absl::btree_set<WorkerIndex> fenced_workers;               // Refused until their leases have expired.
   uint64_t activity_count = 0;  // Attempts, downloads with a source, promotions, and writes to storage.
@@ -157,6 +159,8 @@ struct State {
   TimeUs started_at = 0;
   TimeUs last_tick_at = 0;
   TimeUs last_slow_tick_at = 0;
+  TimeUs last_contact_at = 0;  // With any worker.
+  TimeUs wait_clock_us = 0;    // Advances only while the scheduler runs and hears workers, so that one could return.
   TimeUs next_session_check_at = 0;
   TimeUs stale_reports_until = 0;  // Until then, a report may have waited through a pause of the scheduler.
   TimeUs no_loss_before = 0;       // No worker is declared lost before this.
@@ -190,6 +194,7 @@ struct State {
   // Whether the scheduler itself was paused since the last tick. Valid until the current tick sets last_tick_at.
   bool was_paused() const { return now - last_tick_at > options.lease_us / 5; }
   bool was_recently_paused() const { return was_paused() || now < stale_reports_until; }
+  bool hears_workers() const { return !live_workers.empty() && now - last_contact_at < options.lease_us / 3; }
   bool is_responsive(const WorkerEntry& worker) const { return now - worker.last_heard_at < options.lease_us / 3; }
   bool is_usable(const WorkerEntry& worker) const { return worker.accepts_work() && is_responsive(worker); }
   bool is_source(const WorkerEntry& worker) const { return worker.can_serve() && is_responsive(worker); }

@@ -6,6 +6,8 @@
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/last_copy_check.h"
+#include "scheduler/core/replaceability.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
@@ -121,13 +123,13 @@ void spill_waiting_replicas(State& state, WorkerEntry& worker) {
 }
 
 // A worker may lack a mount or have faulty memory. So a second worker must confirm the loss, if there is one. All
-// workers may share that fault, so the last copy of what cannot be recomputed is awaited as long as an absent worker.
+// workers may share that fault, so the last copy of what is not replaceable is awaited as long as an absent worker.
 bool confirm_loss(State& state, Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  const auto [report, is_first] = job.storage.loss_reporters.try_emplace(object, worker.index, state.now);
+  const auto [report, is_first] = job.storage.loss_reporters.try_emplace(object, worker.index, state.wait_clock_us);
   const auto [first_reporter, reported_at] = report->second;
   const bool is_last_copy = job.objects[object].present_count == 0;
-  const bool is_awaited =
-      is_last_copy && !job.can_recompute(object) && state.now < reported_at + get_absence_timeout(state.options);
+  const bool is_awaited = is_last_copy && state.wait_clock_us < reported_at + get_absence_timeout(state.options) &&
+                          !is_replaceable(job, object);
   if (first_reporter != worker.index && !is_awaited) return true;
   return !copy_to_unfailed_worker(state, job, StorageKind::kDownload, {&object, 1}) && !is_first && is_last_copy &&
          !is_awaited;
@@ -296,7 +298,7 @@ void mark_exported(State& state, Job& job, ObjectIndex object) {
 void delete_copy_in_store(State& state, Job& job, ObjectIndex object) {
   job.storage.spills.erase(object);
   if (!job.is_in_store(object)) return;
-  HANDOFF_CHECK(!state.is_in_grace_period() && !job.objects[object].is_needed(),
+  HANDOFF_CHECK(!state.is_in_grace_period() && !job.objects[object].is_needed() && may_delete_last_copy(job, object),
                 "promise 3: the stored copy of job={} object={} is needed", job.get_id(), object);
   remove_stored_copy(state, job, object);
 }

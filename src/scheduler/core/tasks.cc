@@ -128,6 +128,8 @@ void set_delivery(State& state, Job& job, ObjectIndex object, Delivery delivery)
   const int delivered_change = (delivery == Delivery::kDelivered) - (previous == Delivery::kDelivered);
   job.counts.delivered_result_count += delivered_change;
   if (job.is_absent(object)) job.counts.absent_result_count += delivered_change;
+  job.components[job.tasks[job.graph->get_producer(object)].component].unsuccessful_count +=
+      (delivery == Delivery::kAbandoned) - (previous == Delivery::kAbandoned);
   if (previous == Delivery::kPending || delivery == Delivery::kPending) {
     const bool is_pending = delivery == Delivery::kPending;
     job.counts.pending_result_count += is_pending ? 1 : -1;

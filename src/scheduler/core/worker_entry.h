@@ -193,9 +193,10 @@ struct WorkerEntry {
   pb::WorkerRecord record;  // Journaled: only apply_record changes it.
   std::string data_address;
   uint64_t machine_id = 0;
-  std::string zone_name;    // Hello.zone.
-  std::string allocation;   // Hello.allocation.
-  std::string environment;  // Hello.environment.
+  std::string zone_name;     // Hello.zone.
+  std::string machine_zone;  // The one zone that protection assumes for all live workers of its machine.
+  std::string allocation;    // Hello.allocation.
+  std::string environment;   // Hello.environment.
   uint64_t environment_hash = 0;
   uint32_t cpus = 0;
   uint64_t memory_bytes = 0;

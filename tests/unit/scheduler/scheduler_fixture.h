@@ -24,7 +24,7 @@ class SchedulerTest : public testing::Test {
   void restart_scheduler() {
     scheduler_ = std::make_unique<Scheduler>(options_);
     for (const std::string& batch : journal_) ASSERT_EQ(scheduler_->replay_batch(batch), absl::OkStatus());
-    scheduler_->set_time(now_, 0);
+    scheduler_->set_time(now_, unix_ms_);
     ASSERT_EQ(scheduler_->start(1, [&](const std::string& token) { return graphs_.at(token); }), absl::OkStatus());
   }
 
@@ -46,6 +46,8 @@ class SchedulerTest : public testing::Test {
     hello.set_cpus(cpus);
     hello.set_is_ephemeral(ephemeral_worker_ids_.contains(worker_id));
     hello.set_allocation(allocations_[worker_id]);
+    hello.set_machine_id(machine_ids_[worker_id]);
+    hello.set_zone(zone_names_[worker_id]);
     hello.set_disk_limit_bytes(kDiskLimitBytes);
     hello.set_lifetime_us(get_lifetime(worker_id));
     hello.mutable_replicas()->Add(replicas.begin(), replicas.end());
@@ -128,6 +130,7 @@ class SchedulerTest : public testing::Test {
       for (const pb::SchedulerMessage& message : frame.messages()) {
         if (message.has_assign()) assigned_attempts_[outgoing.connection].push_back(message.assign().id());
         if (outgoing.connection == 1) messages.push_back(message);
+        if (on_message_) on_message_(outgoing.connection, message);
       }
     }
     return messages;
@@ -139,7 +142,7 @@ class SchedulerTest : public testing::Test {
     pb::WorkerMessage heartbeat;
     heartbeat.mutable_heartbeat()->set_disk_limit_bytes(kDiskLimitBytes);
     for (const TimeUs end = now_ + duration_us; now_ < end;) {
-      scheduler_->set_time(now_ += Scheduler::kTickIntervalUs, 0);
+      scheduler_->set_time(now_ += Scheduler::kTickIntervalUs, unix_ms_);
       for (const uint64_t worker_id : responsive_worker_ids_) {
         heartbeat.mutable_heartbeat()->set_lifetime_us(get_lifetime(worker_id));
         send_message(worker_id, heartbeat);
@@ -159,6 +162,10 @@ class SchedulerTest : public testing::Test {
 
   SchedulerOptions options_;  // Applied by restart_scheduler.
   TimeUs now_ = kSecond;
+  int64_t unix_ms_ = 0;
+  std::function<void(uint64_t worker_id, const pb::SchedulerMessage&)> on_message_;
+  std::map<uint64_t, uint64_t> machine_ids_;                          // By worker id.
+  std::map<uint64_t, std::string> zone_names_;                        // By worker id.
   std::map<uint64_t, std::vector<pb::AttemptId>> assigned_attempts_;  // By worker id.
   std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.
   std::set<uint64_t> ephemeral_worker_ids_;

@@ -1,0 +1,52 @@
+#include "scheduler/core/replaceability.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace handoff {
+namespace {
+
+// Whether a rerun of the committed `task` fails unless it reproduces its outputs.
+bool must_reproduce_outputs(const Job& job, TaskIndex task) {
+  if (job.graph->get_expected_digest(task) != 0 && !job.get_row(task).is_partial) return true;
+  if (job.graph->get_settings(task).rerun == RerunMode::kEquivalent && !job.graph->has_optional_outputs(task))
+    return false;
+  const auto outputs = job.get_outputs(task);
+  return job.tasks[task].has_never_descendant && find_never_descendant(job, {outputs.begin(), outputs.end()});
+}
+
+}  // namespace
+
+std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs) {
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  while (job.booking.has_never_task && !outputs.empty()) {
+    const ObjectIndex output = outputs.back();
+    outputs.pop_back();
+    for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+      if (!job.get_row(consumer).has_committed()) continue;
+      if (!job.can_rerun(consumer)) return consumer;
+      if (job.tasks[consumer].has_never_descendant && visited_tasks.insert(consumer).second)
+        std::ranges::copy(job.get_outputs(consumer), std::back_inserter(outputs));
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_replaceable(const Job& job, ObjectIndex object) {
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
+    const ObjectIndex next = stack.back();
+    stack.pop_back();
+    if (!job.can_recompute(next)) return false;
+    const TaskIndex producer = job.graph->get_producer(next);
+    const TaskRow& row = job.get_row(producer);
+    if (!may_be_irreplaceable(job, next) || !row.has_committed() || row.is_stale ||
+        !visited_tasks.insert(producer).second)
+      continue;
+    if (must_reproduce_outputs(job, producer)) return false;
+    std::ranges::copy_if(job.get_dependencies(producer), std::back_inserter(stack),
+                         [&](ObjectIndex input) { return !job.has_copy(input); });
+  }
+  return true;
+}
+
+}  // namespace handoff
