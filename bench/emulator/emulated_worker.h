@@ -71,6 +71,7 @@ class EmulatedWorker {
   // Fake tasks make no explicit puts, and fake replicas are never corrupt.
   void apply_effect(const worker::AcknowledgePut&) {}
   void apply_effect(const worker::VerifyReplica&) {}
+  void apply_effect(const worker::RestoreReplica&) {}
   // No emulated job has a store or a results URL.
   void apply_effect(const worker::StoreCopy&) {}
   void apply_effect(const worker::DeleteStored&) {}

@@ -16,8 +16,8 @@ constexpr auto kRetryDelay = std::chrono::seconds(1);
 // A rename pins its replica, which keeps the job's directory on the full disk.
 constexpr TimeUs kRenameTimeoutUs = 60 * kSecond;
 
-void run_after_retry_delay(EventLoop& loop, std::function<void()> work) {
-  const auto timer = std::make_shared<asio::steady_timer>(loop.io_context, kRetryDelay);
+void run_after_retry_delay(EventLoop& loop, std::function<void()> work, std::chrono::microseconds delay = kRetryDelay) {
+  const auto timer = std::make_shared<asio::steady_timer>(loop.io_context, delay);
   timer->async_wait([timer, work = std::move(work)](std::error_code) { work(); });
 }
 
@@ -51,6 +51,7 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
   }
   HANDOFF_ASSIGN_OR_RETURN(data_port_, std::move(port));
   loop_.retry_until_success([this] { return store_.restore_logged_replicas(); });
+  schedule_quarantine_check(kRetryDelay);
   return absl::OkStatus();
 }
 
@@ -110,9 +111,34 @@ void ReplicaHost::discard_replicas(const std::vector<ObjectId>& ids) {
 
 bool ReplicaHost::report_if_corrupt(const ObjectId& id, std::optional<uint64_t> token) {
   if (!store_.is_corrupt(id)) return false;
-  log_warning("dropping a corrupt or missing replica: job={} object={} attempt={}", id.job, id.object, id.attempt);
-  loop_.post_event(ReplicaCorrupt{id, token});
+  const bool is_unreadable = store_.is_unreadable(id);
+  log_warning("{} replica: job={} object={} attempt={}",
+              is_unreadable ? "quarantining an unreadable" : "dropping a corrupt or missing", id.job, id.object,
+              id.attempt);
+  loop_.post_event(ReplicaCorrupt{id, token, is_unreadable});
   return true;
+}
+
+void ReplicaHost::schedule_quarantine_check(std::chrono::microseconds delay) {
+  if (!store_.has_quarantined_replicas() || std::exchange(is_checking_quarantine_, true)) return;
+  const auto verify_replicas = [this] {
+    const TimeUs started_at_us = get_time_us();
+    const ReplicasRecovered event{store_.verify_quarantined_replicas()};
+    // A large file with a bad sector must not keep the disk busy.
+    const std::chrono::microseconds next_delay(std::min(9 * (get_time_us() - started_at_us), 60 * kSecond));
+    asio::post(loop_.io_context, [this, event, next_delay] {
+      if (!event.replicas.empty()) loop_.handle_event(event);
+      is_checking_quarantine_ = false;
+      schedule_quarantine_check(kRetryDelay + next_delay);
+    });
+  };
+  run_after_retry_delay(
+      loop_, [this, verify_replicas] { asio::post(promotion_pool_, verify_replicas); }, delay);
+}
+
+void ReplicaHost::apply_effect(const RestoreReplica& effect) {
+  store_.restore_quarantined_replica(effect.id);
+  offer_replica(effect.id);
 }
 
 void ReplicaHost::apply_effect(const StartDownload& effect) {
@@ -194,12 +220,17 @@ void ReplicaHost::apply_effect(const SyncReplica& effect) {
   if (!replica) return loop_.post_event(ReplicaSynced{effect.id, false});
   if (effect.is_durable) {
     asio::post(promotion_pool_, [this, id = effect.id] {
-      loop_.post_event(ReplicaSynced{id, !store_.is_corrupt(id)});
+      loop_.post_event(ReplicaSynced{id, !report_if_corrupt(id)});
     });
     return;
   }
   const auto report_status = [this, id = effect.id](const absl::Status& status) { report_sync({&id, 1}, status); };
-  if (!replica->is_cache) return sync_queue_.sync_replicas({effect.id}, report_status);
+  if (!replica->is_cache) {
+    return sync_queue_.sync_replicas({effect.id}, [this, id = effect.id, report_status](const absl::Status& status) {
+      if (status.ok()) store_.confirm_download(id);
+      report_status(status);
+    });
+  }
   asio::post(promotion_pool_, [this, id = effect.id, report_status] {
     const absl::Status status = store_.promote_replica(id);
     if (!absl::IsAborted(status)) return report_status(status);
@@ -260,6 +291,8 @@ absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
   }
   page_cache_.record_event(PageCache::Event::kDeleted, event.ids);
   if (!event.ids.empty()) loop_.post_event(std::move(event));
+  if (store_.has_quarantined_replicas())
+    asio::post(loop_.io_context, [this] { schedule_quarantine_check(kRetryDelay); });
   return first_error;
 }
 

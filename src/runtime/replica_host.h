@@ -51,7 +51,7 @@ class ReplicaHost {
   void publish_outputs(const std::vector<ObjectId>& ids, const OutputsStored& event, TimeUs early_report_delay_us);
   // Deletes new replicas that the state machine does not know. Blocking and thread-safe.
   void discard_replicas(const std::vector<ObjectId>& ids);
-  // Posts ReplicaCorrupt and returns true if the replica fails its checksum. Blocking and thread-safe.
+  // Posts ReplicaCorrupt and returns true if the replica fails its checksum or is unreadable. Blocking and thread-safe.
   bool report_if_corrupt(const ObjectId& id, std::optional<uint64_t> token = std::nullopt);
 
   void apply_effect(const StartDownload& effect);
@@ -65,6 +65,7 @@ class ReplicaHost {
   void apply_effect(const SyncReplica& effect);
   void apply_effect(const RenameReplica& effect);
   void apply_effect(const VerifyReplica& effect);
+  void apply_effect(const RestoreReplica& effect);
   void apply_effect(const DeleteReplicas& effect);
 
  private:
@@ -89,6 +90,8 @@ class ReplicaHost {
   void finish_publication(const std::vector<ObjectId>& ids, const absl::Status& status);
   void report_sync(std::span<const ObjectId> ids, const absl::Status& status);
   absl::Status delete_files(std::vector<ObjectId>& remaining_ids);
+  // Verifies the quarantined replicas after `delay`, and repeats that for as long as there are any.
+  void schedule_quarantine_check(std::chrono::microseconds delay);
 
   EventLoop& loop_;
   ReplicaStore& store_;
@@ -96,6 +99,7 @@ class ReplicaHost {
   const bool skip_sync_;
   const uint32_t max_early_report_count_;
   uint32_t early_report_count_ = 0;
+  bool is_checking_quarantine_ = false;
   absl::flat_hash_set<ObjectId> downloading_ids_;
   std::map<ObjectId, UrlDownload> url_downloads_;
   PageCache page_cache_;

@@ -26,6 +26,15 @@ constexpr size_t kFilesPerSyncThread = 8;
 // An empty file with a cache copy's name and this suffix shows that the copy is durable.
 constexpr std::string_view kMarkerSuffix = ".synced";
 
+// An empty file with a replica's name and this suffix shows that a power loss may have damaged that download.
+constexpr std::string_view kUnsyncedSuffix = ".unsynced";
+
+// Whether the error of an open or a read shows that the path has no regular file.
+bool is_missing_file(int error_number) {
+  return error_number == ENOENT || error_number == ENOTDIR || error_number == EISDIR || error_number == ELOOP ||
+         error_number == ENXIO || error_number == ENOTSUP;
+}
+
 std::optional<JobId> parse_job_name(const std::string& name) {
   JobId job = 0;
   if (!absl::SimpleAtoi(name, &job) || std::to_string(job) != name) return std::nullopt;
@@ -91,11 +100,14 @@ absl::StatusOr<FileDigest> hash_from_disk(int descriptor) {
   return FileDigest{size_bytes, hasher.get_checksum()};
 }
 
-bool is_lost_on_disk(const SharedFile& replica) {
-  const absl::StatusOr<FileDescriptor> file = open_replica(replica.path);
-  if (!file.ok()) return false;
-  const absl::StatusOr<FileDigest> digest = hash_from_disk(file->get());
-  return digest.ok() ? *digest != replica.digest : !is_shortage(digest.status());
+absl::StatusOr<FileDigest> hash_replica(const SharedFile& replica) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_replica(replica.path));
+  return hash_file(file.get());
+}
+
+absl::StatusOr<FileDigest> hash_replica_from_disk(const SharedFile& replica) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_replica(replica.path));
+  return hash_from_disk(file.get());
 }
 
 // Copies the whole file at `descriptor` to `path`, which is absent after a failure.
@@ -130,6 +142,9 @@ std::shared_ptr<SharedFile> ReplicaStore::register_replica(const ReplicaName& na
   std::shared_ptr<SharedFile> file = make_file(name);
   const std::lock_guard lock(mutex_);
   entries_[name.id] = {name, file};
+  if (const auto old = quarantined_entries_.find(name.id);
+      old != quarantined_entries_.end() && old->second.name == name)
+    quarantined_entries_.erase(old);
   return file;
 }
 
@@ -156,10 +171,13 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
   HANDOFF_RETURN_IF_ERROR(rename_promoted_copies(job, directory));
   HANDOFF_ASSIGN_OR_RETURN(std::vector<std::string> file_names, list_directory(directory));
   std::vector<std::string> log_paths;
+  absl::flat_hash_set<std::string> unsynced_markers;
   for (const std::string& file_name : file_names) {
     const ReplicaName name = parse_replica_name(job, file_name).value_or(ReplicaName{});
     if (file_name.ends_with(kLogSuffix)) {
       log_paths.push_back(directory + "/" + file_name);
+    } else if (file_name.ends_with(kUnsyncedSuffix)) {
+      unsynced_markers.insert(directory + "/" + file_name);
     } else if (!name.digest || name.is_cache) {
       // The periodic scan and the removal of the job directory retry a failure.
       remove_recursively(directory + "/" + file_name, /*detaches_mounts=*/true).IgnoreError();
@@ -177,25 +195,30 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
     std::error_code error;
     const uint64_t size_bytes = std::filesystem::file_size(path, error);
     if (is_shortage(error.value())) return make_errno_status(error.value(), path);
-    if (find_replica(name->id) || size_bytes != name->digest->size_bytes) {
+    if (find_replica(name->id) || (error ? is_missing_file(error.value()) : size_bytes != name->digest->size_bytes)) {
       remove_recursively(path).IgnoreError();
       continue;
     }
     register_replica(*name);
+    if (unsynced_markers.contains(path + std::string(kUnsyncedSuffix)) && is_corrupt(name->id)) {
+      delete_replica(name->id).IgnoreError();
+      continue;
+    }
     ids.push_back(name->id);
   }
   // A process that was killed leaves complete replicas that are not synced.
   const std::vector<absl::Status> statuses = sync_replicas(ids);
   for (size_t index = 0; index < ids.size(); ++index) {
     // The next start would repeat the sync, which then succeeds without the bytes.
-    if (!statuses[index].ok() && (is_corrupt(ids[index]) || is_lost_on_disk(*find_replica(ids[index])))) {
+    const std::shared_ptr<SharedFile> replica = find_replica(ids[index]);
+    if (!statuses[index].ok() && has_failed_verification(replica, hash_replica_from_disk(*replica))) {
       delete_replica(ids[index]).IgnoreError();
       continue;
     }
     HANDOFF_RETURN_IF_ERROR(statuses[index]);
-    const FileDigest digest = find_replica(ids[index])->digest;
-    replicas.push_back({ids[index], {digest.size_bytes, digest.checksum}});
+    replicas.push_back({ids[index], {replica->digest.size_bytes, replica->digest.checksum}});
   }
+  for (const std::string& path : unsynced_markers) ::unlink(path.c_str());
   std::erase_if(unwritten_records, [this](const auto& entry) { return find_replica(entry.first) != nullptr; });
   if (unwritten_records.empty()) {
     for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
@@ -254,6 +277,7 @@ absl::Status ReplicaStore::remove_job_directory(JobId job) {
   const std::lock_guard lock(mutex_);
   is_job_durable_.erase(job);
   absl::erase_if(orphans_, [&](const auto& orphan) { return orphan.first.job == job; });
+  std::erase_if(quarantined_entries_, [&](const auto& entry) { return entry.first.job == job; });
   return absl::OkStatus();
 }
 
@@ -315,9 +339,26 @@ absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   rename_ended_.wait(lock, [&] { return !removing_jobs_.contains(id.job); });
   const ReplicaName name = entries_.at(id).name;
   lock.unlock();
-  HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path(name)));
+  // The file system may commit the new name before the bytes.
+  const std::string marker_path = get_path(name) + std::string(kUnsyncedSuffix);
+  if (!name.is_cache) HANDOFF_RETURN_IF_ERROR(open_file(marker_path, O_WRONLY | O_CREAT).status());
+  if (absl::Status status = rename_file(get_path({id}), get_path(name)); !status.ok()) {
+    ::unlink(marker_path.c_str());
+    return status;
+  }
   register_replica(name);
+  lock.lock();
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.is_unconfirmed = !name.is_cache;
   return absl::OkStatus();
+}
+
+void ReplicaStore::confirm_download(const ObjectId& id) {
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || !std::exchange(entry->second.is_unconfirmed, false)) return;
+  const std::string marker_path = get_path(entry->second.name) + std::string(kUnsyncedSuffix);
+  lock.unlock();
+  ::unlink(marker_path.c_str());
 }
 
 absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache) {
@@ -407,15 +448,65 @@ absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
   return shortage.get_status().ok() ? status : allow_retry(status);
 }
 
-bool ReplicaStore::is_corrupt(const ObjectId& id) const {
+bool ReplicaStore::has_failed_verification(const std::shared_ptr<SharedFile>& replica,
+                                           const absl::StatusOr<FileDigest>& digest) {
+  if ((digest.ok() && *digest == replica->digest) || is_shortage(digest.status())) return false;
+  const std::lock_guard lock(mutex_);
+  const auto position = entries_.find(replica->id);
+  // The replica may have been deleted and downloaded again meanwhile.
+  if (position == entries_.end() || position->second.file != replica) return false;
+  Entry& entry = position->second;
+  const bool is_durable = entry.name.is_cache ? entry.may_have_marker : !entry.is_unconfirmed;
+  entry.is_unreadable = is_durable && !digest.ok() && !is_missing_file(get_errno(digest.status()));
+  return true;
+}
+
+bool ReplicaStore::is_corrupt(const ObjectId& id) {
   const std::shared_ptr<SharedFile> replica = find_replica(id);
   if (!replica || awaits_restore(id)) return false;
-  const absl::StatusOr<FileDescriptor> file = open_replica(replica->path);
-  const absl::StatusOr<FileDigest> digest = file.ok() ? hash_file(file->get()) : file.status();
-  if (digest.ok() && *digest == replica->digest) return false;
-  if (is_shortage(digest.status())) return false;
-  // The replica may have been deleted and downloaded again meanwhile.
-  return find_replica(id) == replica;
+  return has_failed_verification(replica, hash_replica(*replica));
+}
+
+bool ReplicaStore::is_unreadable(const ObjectId& id) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains(id) && entries_.at(id).is_unreadable;
+}
+
+bool ReplicaStore::has_quarantined_replicas() const {
+  const std::lock_guard lock(mutex_);
+  return !quarantined_entries_.empty();
+}
+
+std::vector<StoredReplica> ReplicaStore::verify_quarantined_replicas() {
+  std::vector<std::shared_ptr<SharedFile>> files;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, entry] : quarantined_entries_) {
+      if (!entries_.contains(id)) files.push_back(entry.file);
+    }
+  }
+  std::vector<StoredReplica> replicas;
+  for (const std::shared_ptr<SharedFile>& file : files) {
+    absl::StatusOr<FileDigest> digest = hash_replica(*file);
+    // After a failed sync, only the page cache may have the right bytes.
+    if (digest.ok() && *digest == file->digest) digest = hash_replica_from_disk(*file);
+    if (!digest.ok() && !is_missing_file(get_errno(digest.status()))) continue;
+    const std::lock_guard lock(mutex_);
+    const auto entry = quarantined_entries_.find(file->id);
+    if (entry == quarantined_entries_.end() || entry->second.file != file) continue;
+    if (digest.ok() && *digest == file->digest) {
+      replicas.push_back({file->id, {digest->size_bytes, digest->checksum}});
+    } else {
+      quarantined_entries_.erase(entry);
+    }
+  }
+  return replicas;
+}
+
+void ReplicaStore::restore_quarantined_replica(const ObjectId& id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto node = quarantined_entries_.extract(id))
+    entries_.try_emplace(id, Entry{node.mapped().name, make_file(node.mapped().name), node.mapped().may_have_marker});
 }
 
 void ReplicaStore::set_deletion_handler(std::function<void(const ObjectId&)> handler) {
@@ -429,7 +520,9 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
     unwritten_records_.erase(id);
   }
   ReplicaName name{id};
+  bool is_unconfirmed = false;
   bool may_have_marker = false;
+  bool keeps_file = false;
   std::shared_ptr<SharedFile> file;
   std::function<void(const ObjectId&)> handler;
   {
@@ -439,6 +532,9 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
       file = entry.mapped().file;
       if (file) name = entry.mapped().name;
       may_have_marker = entry.mapped().may_have_marker;
+      is_unconfirmed = entry.mapped().is_unconfirmed;
+      keeps_file = entry.mapped().is_unreadable;
+      if (keeps_file) quarantined_entries_[id] = entry.mapped();
       orphans_.erase(id);
     } else if (const auto orphan = orphans_.extract(id)) {
       name = orphan.mapped();
@@ -446,16 +542,19 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   }
   verifier_.forget_deleted_file(file);
   if (handler) handler(id);
+  if (keeps_file) return absl::OkStatus();
   const std::string path = get_path(name);
   free_space_.measure_before_delete();
   // A marker that a power loss restores must not vouch for a later, unsynced copy with the same name.
   if (may_have_marker && ::unlink((path + std::string(kMarkerSuffix)).c_str()) == 0) {
     sync_directory(get_job_path(id.job)).IgnoreError();
   }
-  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
-  const absl::Status status = remove_recursively(path);
+  const absl::Status status =
+      ::unlink(path.c_str()) == 0 || errno == ENOENT ? absl::OkStatus() : remove_recursively(path);
+  if (status.ok() && is_unconfirmed) ::unlink((path + std::string(kUnsyncedSuffix)).c_str());
+  if (status.ok()) return status;
   const std::lock_guard lock(mutex_);
-  if (!status.ok()) orphans_[id] = name;
+  orphans_[id] = name;
   return status;
 }
 
@@ -475,6 +574,11 @@ bool ReplicaStore::remove_unknown_job(const std::string& name) {
     path = stray_path;
   }
   return remove_stray_entry(path);
+}
+
+bool ReplicaStore::is_quarantined(const ReplicaName& name) const {
+  const std::lock_guard lock(mutex_);
+  return quarantined_entries_.contains(name.id) && quarantined_entries_.at(name.id).name == name;
 }
 
 bool ReplicaStore::note_scanned_file(const ReplicaName& name) {
@@ -497,9 +601,11 @@ DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::string&)
     for (const std::string& file_name : list_names(get_job_path(*job))) {
       const std::string path = get_job_path(*job) + "/" + file_name;
       const std::optional<ReplicaName> name = parse_replica_name(*job, file_name);
+      if (name && is_quarantined(*name)) continue;
       if (name && note_scanned_file(*name)) {
         scan.replicas.push_back(name->id);
-      } else if (!file_name.ends_with(kLogSuffix) && !file_name.ends_with(kMarkerSuffix) && !is_in_use(path)) {
+      } else if (!file_name.ends_with(kLogSuffix) && !file_name.ends_with(kMarkerSuffix) &&
+                 !file_name.ends_with(kUnsyncedSuffix) && !is_in_use(path)) {
         scan.stray_file_count += remove_stray_entry(path);
       }
     }

@@ -37,8 +37,9 @@ class ReplicaStore {
  public:
   explicit ReplicaStore(const std::filesystem::path& jobs_directory) : jobs_directory_(jobs_directory.string()) {}
 
-  // Registers and syncs the complete replicas that an earlier process left, without reading them, and removes every
-  // other file, including cache copies that were not promoted. The result has no identity.
+  // Registers and syncs the complete replicas that an earlier process left, and removes every other file, including
+  // cache copies that were not promoted. It reads only the downloads that may not have been synced. The result has no
+  // identity.
   // On a full file system, a logged replica is registered without its file, and its log stays.
   absl::StatusOr<DirectoryState> reclaim_replicas();
   // Writes the files of those that have not been deleted since, and then removes their logs.
@@ -67,8 +68,10 @@ class ReplicaStore {
   // Registers a partial replica unless the id is known, and returns its path. The first call decides whether the
   // replica is stored as a cache copy. No I/O.
   std::string begin_download(const ObjectId& id, const FileDigest& digest, bool is_cache = false);
-  // Gives a verified download its final name.
+  // Gives a verified download its final name. Unless it is a cache copy, a marker makes the next start verify it.
   absl::Status finish_download(const ObjectId& id);
+  // Removes that marker. Call once the download is synced.
+  void confirm_download(const ObjectId& id);
 
   // Moves a complete replica to `id`, which may be of another job.
   absl::Status rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache);
@@ -87,7 +90,15 @@ class ReplicaStore {
   absl::Status promote_replica(const ObjectId& id);
 
   // Rehashes a replica. False if it is intact, unknown, or cannot be checked for lack of memory or descriptors.
-  bool is_corrupt(const ObjectId& id) const;
+  // An I/O error is no proof of damage, so it marks a durable replica as unreadable. delete_replica then quarantines
+  // that replica: it is unlisted, and its file stays until its job ends or a new download replaces it.
+  bool is_corrupt(const ObjectId& id);
+  bool is_unreadable(const ObjectId& id) const;
+  bool has_quarantined_replicas() const;
+  // Rehashes the quarantined replicas, and returns the intact ones. Leaves the damaged ones to the next scan.
+  std::vector<StoredReplica> verify_quarantined_replicas();
+  // Lists a quarantined replica again. No I/O.
+  void restore_quarantined_replica(const ObjectId& id);
 
   // Deletes a replica that is complete, partial, or an orphan of the last scan. An absent one is not an error.
   absl::Status delete_replica(const ObjectId& id);
@@ -102,6 +113,8 @@ class ReplicaStore {
     ReplicaName name;                  // Of the complete replica.
     std::shared_ptr<SharedFile> file;  // Null for a partial replica.
     bool may_have_marker = false;      // Of a promotion.
+    bool is_unconfirmed = false;       // It has the marker of finish_download.
+    bool is_unreadable = false;
   };
 
   std::string get_path(const ReplicaName& name) const;
@@ -109,8 +122,11 @@ class ReplicaStore {
   std::shared_ptr<SharedFile> register_replica(const ReplicaName& name);
   absl::Status reclaim_job(JobId job, std::vector<StoredReplica>& replicas);
   bool awaits_restore(const ObjectId& id) const;
+  // Returns whether `digest`, the result of reading `replica`, shows that it is damaged or unreadable.
+  bool has_failed_verification(const std::shared_ptr<SharedFile>& replica, const absl::StatusOr<FileDigest>& digest);
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);
+  bool is_quarantined(const ReplicaName& name) const;
   bool note_scanned_file(const ReplicaName& name);
 
   const std::string jobs_directory_;
@@ -123,6 +139,7 @@ class ReplicaStore {
   std::condition_variable rename_ended_;
   absl::flat_hash_map<ObjectId, Entry> entries_;
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;
+  std::map<ObjectId, Entry> quarantined_entries_;
   std::map<JobId, bool> is_job_durable_;  // For each known job: whether its entry in jobs/ is synced.
   std::function<void(const ObjectId&)> deletion_handler_;
   mutable std::mutex restore_mutex_;  // Guards the rest, and precedes `mutex_`.

@@ -44,11 +44,6 @@ struct Config {
   uint32_t get_max_early_report_count() const { return 2 * cpus; }
 };
 
-struct StoredReplica {
-  ObjectId id;
-  ObjectContent content;
-};
-
 // What the worker directory holds at the start, once the host has removed sandboxes and partial replicas.
 struct DirectoryState {
   Identity identity;

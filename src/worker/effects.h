@@ -138,6 +138,11 @@ struct RenameReplica {
   bool is_cache = false;  // Otherwise the new name is synced before the answer.
 };
 
+// Makes a replica of ReplicasRecovered complete again.
+struct RestoreReplica {
+  ObjectId id;
+};
+
 // Rehashes a complete replica. Answer: ReplicaCorrupt, or nothing if it is intact.
 struct VerifyReplica {
   ObjectId id;
@@ -210,6 +215,6 @@ using Effect =
     std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt, KillAttempt,
                  GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica, VerifyReplica,
                  DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources, RenameReplica, JoinSwarm,
-                 StartProbe, CheckEnvironment, StoreCopy, DeleteStored, ExportResults, CancelOrder>;
+                 StartProbe, CheckEnvironment, StoreCopy, DeleteStored, ExportResults, CancelOrder, RestoreReplica>;
 
 }  // namespace handoff::worker

@@ -163,6 +163,17 @@ struct ReplicaCorrupt {
   // From VerifyReplica. The event is ignored if another download has replaced the replica since then. PrepareAttempt
   // needs none, because its inputs are pinned.
   std::optional<uint64_t> token;
+  bool is_unreadable = false;  // The host keeps the file despite the delete, and reads it again.
+};
+
+struct StoredReplica {
+  ObjectId id;
+  ObjectContent content;
+};
+
+// Unreadable replicas have been verified after their deletes. The host repeats this until RestoreReplica.
+struct ReplicasRecovered {
+  std::vector<StoredReplica> replicas;
 };
 
 // The data port could not read a replica. The state machine has it verified.
@@ -225,6 +236,6 @@ using Event =
                  SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
                  ReplicaSynced, ReplicaRenamed, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved,
                  DiskScanned, StatisticsUpdated, EnvironmentChanged, DiskProbed, DrainRequested, TimeLimitChanged,
-                 ProcessResumed, BackgroundProcessesChanged, ProbeFinished, OrderFinished>;
+                 ProcessResumed, BackgroundProcessesChanged, ProbeFinished, ReplicasRecovered, OrderFinished>;
 
 }  // namespace handoff::worker

@@ -140,8 +140,17 @@ void ReplicaTable::keep_only(const std::set<ObjectId>& kept_ids, const std::set<
   }
 }
 
-void ReplicaTable::report_loss(const ObjectId& id) {
-  to_proto(id, context_.add_report()->mutable_replica_lost()->mutable_id());
+void ReplicaTable::report_loss(const ObjectId& id, bool is_unreadable) {
+  pb::ReplicaLost* report = context_.add_report()->mutable_replica_lost();
+  to_proto(id, report->mutable_id());
+  report->set_is_unreadable(is_unreadable);
+}
+
+bool ReplicaTable::restore_replica(const StoredReplica& replica) {
+  if (replicas_.contains(replica.id) || deletions_.contains(replica.id)) return false;
+  add_replica(replica.id, replica.content, 0);
+  context_.effects.emplace_back(RestoreReplica{replica.id});
+  return true;
 }
 
 void ReplicaTable::set_scratch_bytes(Replica& replica, uint64_t size_bytes) {
@@ -353,7 +362,7 @@ void ReplicaTable::verify_replica(const ObjectId& id) {
 }
 
 SandboxId ReplicaTable::drop_corrupt_replica(const ReplicaCorrupt& event) {
-  const auto& [id, token] = event;
+  const auto& [id, token, is_unreadable] = event;
   Replica* replica = find_value(replicas_, id);
   if (replica == nullptr || replica->state < State::kSyncing || (token && token != replica->token)) return 0;
   if (replica->state == State::kSyncing) {
@@ -363,7 +372,7 @@ SandboxId ReplicaTable::drop_corrupt_replica(const ReplicaCorrupt& event) {
   }
   const SandboxId owner = replica->owner;
   remove_replica(id);
-  if (owner == 0) report_loss(id);
+  if (owner == 0) report_loss(id, is_unreadable);
   return owner;
 }
 

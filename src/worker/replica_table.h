@@ -37,7 +37,9 @@ class ReplicaTable {
   void remove_job(JobId job);
   // Removes the replicas that have no owner and are in neither set, and reports those of `kept_ids` that are absent.
   void keep_only(const std::set<ObjectId>& kept_ids, const std::set<ObjectId>& download_ids);
-  void report_loss(const ObjectId& id);
+  void report_loss(const ObjectId& id, bool is_unreadable = false);
+  // Registers a replica of ReplicasRecovered. Returns false if its id is in use.
+  bool restore_replica(const StoredReplica& replica);
 
   void handle_fetch(const pb::Fetch& fetch);
   // Reports ReplicaSynced once the replica is durable and has been verified again.

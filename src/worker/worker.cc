@@ -198,6 +198,19 @@ void Worker::dispatch_event(const ReplicaCorrupt& event) {
   if (owner != 0) attempts_.record_lost_output(owner, event.id);
 }
 
+void Worker::dispatch_event(const ReplicasRecovered& event) {
+  bool has_restored = false;
+  for (const StoredReplica& replica : event.replicas) {
+    const auto job = context_.jobs.find(replica.id.job);
+    if (job != context_.jobs.end() && job->second == JobDirectoryState::kInUse)
+      has_restored |= replicas_.restore_replica(replica);
+  }
+  // Only a Hello reports a replica that the scheduler does not expect.
+  if (!has_restored || session_state_ < SessionState::kAwaitingWelcome) return;
+  context_.effects.emplace_back(Disconnect{});
+  close_session("unreadable replicas have been verified");
+}
+
 void Worker::dispatch_event(const DiskScanned& event) {
   std::vector<ObjectId> found_ids = event.replicas;
   std::ranges::sort(found_ids);

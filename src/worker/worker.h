@@ -50,6 +50,7 @@ class Worker {
   void dispatch_event(FrameReceived event);
   void dispatch_event(IdentitySaved event);
   void dispatch_event(const ReplicaCorrupt& event);
+  void dispatch_event(const ReplicasRecovered& event);
   void dispatch_event(JobDirectoryRemoved event);
   void dispatch_event(const DiskScanned& event);
   void dispatch_event(EnvironmentChanged event);

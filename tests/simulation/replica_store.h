@@ -27,6 +27,7 @@ class ReplicaStore {
   void run_effect(const worker::SyncReplica& effect);
   void run_effect(const worker::RenameReplica& effect);
   void run_effect(const worker::VerifyReplica& effect);
+  void run_effect(const worker::RestoreReplica&) {}  // No simulated read fails.
   void run_effect(const worker::DeleteReplicas& effect);
   void run_effect(const worker::RemoveJobDirectory& effect);
   void run_effect(const worker::ScanDisk&);

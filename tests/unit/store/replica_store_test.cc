@@ -49,6 +49,54 @@ TEST_F(StoreTest, DetectsChangedAndMissingReplica) {
   EXPECT_TRUE(store_.is_corrupt(id));
 }
 
+TEST_F(StoreTest, UnreadableReplicaOutlastsItsDeleteUntilItIsVerified) {
+  for (const std::string bytes : {"bytez", "bytes"}) {
+    const ObjectId id = add_replica(bytes.back(), "bytes");
+    const std::string path = get_replica_path(id);
+    fs::remove(path);
+    fs::create_symlink("/proc/self/mem", path);  // A read at offset 0 fails with EIO.
+    EXPECT_TRUE(store_.is_corrupt(id));
+    EXPECT_TRUE(store_.is_unreadable(id));
+    ASSERT_OK(store_.delete_replica(id));
+    EXPECT_EQ(store_.find_replica(id), nullptr);
+    EXPECT_EQ(std::ranges::count(store_.scan_disk([](const std::string&) { return false; }).replicas, id), 0);
+    EXPECT_EQ(store_.verify_quarantined_replicas().size(), 0);
+
+    ASSERT_TRUE(fs::remove(path));
+    ASSERT_OK(write_file(path, bytes));
+    const std::vector<StoredReplica> replicas = store_.verify_quarantined_replicas();
+    ASSERT_EQ(replicas.size(), bytes == "bytes" ? 1 : 0);
+    for (const StoredReplica& replica : replicas) store_.restore_quarantined_replica(replica.id);
+    EXPECT_EQ(store_.find_replica(id) != nullptr, bytes == "bytes");
+    EXPECT_FALSE(store_.has_quarantined_replicas());
+  }
+}
+
+TEST_F(StoreTest, RestartVerifiesADownloadThatWasNotSynced) {
+  get_value(store_.make_job_directory(1));
+  // A power loss leaves the first with its name and size, and without its last bytes.
+  for (const std::string bytes : {"byte0", "bytes"}) {
+    const ObjectId id{1, static_cast<ObjectIndex>(bytes.back()), 1};
+    ASSERT_OK(write_file(store_.begin_download(id, {5, hash_bytes("bytes")}), bytes));
+    ASSERT_OK(store_.finish_download(id));
+  }
+  const DirectoryState state = get_value(ReplicaStore(directory_ / "jobs").reclaim_replicas());
+  ASSERT_EQ(state.replicas.size(), 1);
+  EXPECT_EQ(state.replicas[0].id.object, 's');
+  EXPECT_EQ(list_job_files().size(), 1);
+}
+
+TEST_F(StoreTest, SyncedOrDeletedDownloadLeavesNoMarker) {
+  get_value(store_.make_job_directory(1));
+  for (const ObjectIndex object : {1, 2}) {
+    ASSERT_OK(write_file(store_.begin_download({1, object, 1}, {5, hash_bytes("bytes")}), "bytes"));
+    ASSERT_OK(store_.finish_download({1, object, 1}));
+  }
+  store_.confirm_download({1, 1, 1});
+  ASSERT_OK(store_.delete_replica({1, 2, 1}));
+  EXPECT_EQ(list_job_files().size(), 1);
+}
+
 TEST_F(StoreTest, ReclaimsOnlyCompleteReplicas) {
   const ObjectId complete_id = add_replica(1, "bytes");
   fs::resize_file(get_replica_path(add_replica(2, "bytes")), 2);

@@ -38,6 +38,20 @@ TEST_F(AttemptTest, ReportsSyncOfOutputWithoutVerifyingItAgain) {
   EXPECT_EQ(post_event(ReplicaSynced{{1, 102, 1}}), Lines{"replica_synced"});
 }
 
+TEST_F(AttemptTest, ReportsARecoveredReplicaInANewHandshake) {
+  const StoredReplica replica = make_replica(101);
+  start_task(1);
+  finish_task(1);
+  EXPECT_EQ(send_message("attempt_ack { id { job: 1 task: 1 attempt: 1 } is_committed: true }"), Lines{});
+  EXPECT_EQ(post_event(ReplicaCorrupt{replica.id, std::nullopt, /*is_unreadable=*/true}),
+            (Lines{"DeleteReplicas 101", "replica_lost"}));
+  EXPECT_EQ(post_event(ReplicasRecovered{{replica}}), Lines{});  // The delete has not been confirmed.
+  post_event(ReplicasDeleted{{replica.id}});
+  const Lines effects = post_event(ReplicasRecovered{{replica}});
+  EXPECT_EQ(std::ranges::count(effects, "Disconnect"), 1);
+  EXPECT_EQ(std::ranges::count_if(effects, [](const auto& line) { return line.starts_with("RestoreReplica"); }), 1);
+}
+
 TEST_F(AttemptTest, ReportsLostOutputOnlyAfterCommit) {
   start_task(1);
   finish_task(1);

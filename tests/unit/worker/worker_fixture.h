@@ -100,7 +100,7 @@ class WorkerTest : public testing::Test {
         "CollectOutputs", "RemoveSandbox",      "StartDownload", "SyncReplica",  "VerifyReplica",
         "DeleteReplicas", "RemoveJobDirectory", "ScanDisk",      "Log",          "Exit",
         "OfferSources",   "RenameReplica",      "JoinSwarm",     "StartProbe",   "CheckEnvironment",
-        "StoreCopy",      "DeleteStored",       "ExportResults", "CancelOrder"};
+        "StoreCopy",      "DeleteStored",       "ExportResults", "CancelOrder",  "RestoreReplica"};
     static_assert(std::size(kNames) == std::variant_size_v<Effect>);
     Lines lines;
     for (const Effect& effect : worker_->take_effects(now_us_)) {
