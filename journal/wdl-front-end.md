@@ -35,7 +35,7 @@ own input of that basename, with exit code 0.
 | **Each call's inputs are below a number of its own, the CRC-32 of its task's name** | Chosen. The path names no file in another call. It is the same in a rerun, and digits keep `sub(path, ".bam", ...)` from matching a task's name |
 
 Two limits remain. The first rule also fails a valid workflow whose `String` output merely starts with an input's path, such as a line of `grep -H`. And a call that
-prints `$PWD/x` gives a later call the path of that call's own `x`, if it has created one.
+printed `$PWD/x` gave a later call the path of that call's own `x`, until [each call got its own working directory](bug-wdl-path-that-leaves-its-call.md).
 
 A workflow's output that is built from a call's `File`, as in `sub(call.bam, "bam$", "bai")`, failed after the run, because only the inputs of calls fetched the
 other `File` outputs of that producer. Outputs now use the same rule, so all of those files are delivered.

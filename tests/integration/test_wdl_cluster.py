@@ -50,6 +50,22 @@ def test_calls_run_in_images_without_python(tmp_path, launcher, registry):
     assert "call main.u: output out: " in error and "leads out of the call's directory" in error
 
 
+def test_paths_of_an_image_are_not_those_of_the_worker(tmp_path, launcher):
+    create_image_directory(tmp_path / "image", "local")
+    text = """version 1.1
+        task t {
+          input { String pattern }
+          File label = "/label"
+          command <<< cat ~{label} > label.txt; ln -s /tmp link >>>
+          output { String text = read_string(glob(pattern)[0]) }
+          runtime { container: "./image" }
+        }"""
+    launcher = [*launcher, "sh", "-c", f'PATH={BINARY.parent}:$PATH exec "$@"', "sh"]
+    assert run_workflow(tmp_path, text, {"t.pattern": "*.txt"}, launcher=launcher) == {"t.text": "local"}
+    error = run_workflow(tmp_path, text, {"t.pattern": "link/*.none"}, "--resume", launcher=launcher, exit_code=1)
+    assert "path='link' leads out of the call's directory" in error
+
+
 def test_run_time_scatter_changes_its_inputs_in_an_image(tmp_path, launcher):
     create_image_directory(tmp_path / "image", "local", ["mv", "tar", "wc", "head"])
     text = """version 1.0

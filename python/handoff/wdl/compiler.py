@@ -12,6 +12,7 @@ from typing import Any
 
 from WDL import Expr, Tree, Type, Value
 
+from handoff.wdl.declared_files import find_declared_files
 from handoff.wdl.documents import RUNTIME_PREFIX, list_members, list_named_nodes, make_error
 from handoff.wdl.folding import (
     ExpressionFolder,
@@ -23,10 +24,9 @@ from handoff.wdl.folding import (
 )
 from handoff.wdl.library import Library
 from handoff.wdl.messages import COMPLETION_OUTPUT
-from handoff.wdl.plan import Call, Context, DeclaredFiles, Plan, Prerequisite, Split, count_shard_levels
+from handoff.wdl.plan import Call, Context, Plan, Prerequisite, Split, count_shard_levels
 from handoff.wdl.prerequisites import Prerequisites, find_prerequisites, join_prerequisites, list_outputs
 from handoff.wdl.runtime import Requirements, compute_requirements
-from handoff.wdl.sources import list_term_sources
 from handoff.wdl.storage import SourceFiles
 from handoff.wdl.terms import (
     ArrayTerm,
@@ -40,7 +40,6 @@ from handoff.wdl.terms import (
     WorkflowError,
     contains_files,
     list_identifiers,
-    list_paths,
     walk_expression,
 )
 from handoff.wdl.values import select_float_format
@@ -181,6 +180,8 @@ class _Scope:
             has_items = isinstance(strip_coercions(term), ArrayTerm | Gathered | CallOutput)
             return () if has_items else self.find_name_prerequisites(name, False)
         if node is None:
+            if isinstance(self._terms[name], Constant):
+                return ()
             return self._make_prerequisites(
                 _name_section(self._node), self._node, list_outputs(self._terms[name], gates)
             )
@@ -378,37 +379,9 @@ class _Scope:
             if name.startswith(RUNTIME_PREFIX)
         }
         requirements = self._compute_requirements(overrides)
-        declared_files = self._find_declared_files(arguments, has_image=requirements.image is not None)
-        call = Call(self._context, node, task, arguments, overrides, requirements, declared_files)
-        self._compilation.plan.calls.append(call)
-
-    def _find_declared_files(self, arguments: dict[str, Term], has_image: bool) -> DeclaredFiles:
-        """Finds the existing files that the defaults and the private declarations of the task name."""
-        plan, task = self._compilation.plan, self._node
-        paths: dict[str, None] = {}
-        terms = []
-        for declaration in list_members(task):
-            expression, argument = declaration.expr, arguments.get(declaration.name)
-            if expression is None or not contains_files(declaration.type):
-                continue
-            if argument is not None and (declaration.type.optional or is_defined(argument)):
-                continue
-            is_private = any(declaration is other for other in task.postinputs)
-            is_in_image = has_image and is_private and not list_identifiers(expression)
-            # The runner reports an error, if it evaluates the declaration.
-            with suppress(WorkflowError):
-                term = self._folder.fold_expression(expression)
-                terms += [] if isinstance(term, Constant) else [term]
-                for path in list_term_sources(term, declaration.type, plan.library):
-                    is_in_work_directory = is_private and "/" not in path
-                    if not is_in_work_directory and not (is_in_image and path.startswith("/")):
-                        paths[path] = None
-        if paths:
-            # The arguments need no look-up, which takes a request for a URL.
-            values = [term.value for term in arguments.values() if isinstance(term, Constant)]
-            known_paths = {path for value in values for path in list_paths(value)}
-            paths = {path: None for path in paths if path in known_paths or plan.files.has_file(path)}
-        return DeclaredFiles(tuple(paths), tuple(terms))
+        plan, has_image = self._compilation.plan, requirements.image is not None
+        declared_files = find_declared_files(plan, task, arguments, self._folder, has_image)
+        plan.calls.append(Call(self._context, node, task, arguments, overrides, requirements, declared_files))
 
     def _compute_requirements(self, overrides: dict[str, Term]) -> Requirements:
         """Those that have needed no declaration are the same for all calls of the task."""

@@ -76,10 +76,10 @@ def _selects_own_item(subscript: Expr.Apply, scope: PrerequisiteScope) -> bool:
 
 def find_prerequisites(expression: Expr.Base, scope: PrerequisiteScope, is_itemwise: bool = False) -> Prerequisites:
     """With `is_itemwise`, the reader takes one item of the array, and the producers of the items are left out."""
+    if not any(scope.find_name_prerequisites(node.name, False) for node in list_identifiers(expression)):
+        return ()
     if isinstance(expression, Expr.Ident):
         return scope.find_name_prerequisites(expression.name, is_itemwise)
-    if not list_identifiers(expression):
-        return ()
     if isinstance(expression, Expr.Apply) and is_function_call(expression, "_at"):
         array, index = expression.arguments
         if _selects_own_item(expression, scope) and find_prerequisites(array, scope):

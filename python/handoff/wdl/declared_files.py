@@ -1,0 +1,43 @@
+"""Finds the files that a task names itself, so that they are staged and tracked like those of its arguments."""
+
+from __future__ import annotations
+
+from contextlib import suppress
+
+from WDL import Tree
+
+from handoff.wdl.documents import list_members
+from handoff.wdl.folding import ExpressionFolder, is_defined
+from handoff.wdl.plan import DeclaredFiles, Plan
+from handoff.wdl.sources import list_term_sources
+from handoff.wdl.terms import Constant, Term, WorkflowError, contains_files, list_identifiers, list_paths
+
+
+def find_declared_files(
+    plan: Plan, task: Tree.Task, arguments: dict[str, Term], folder: ExpressionFolder, has_image: bool
+) -> DeclaredFiles:
+    """Finds the existing files that the defaults and the private declarations of `task` name."""
+    paths: dict[str, None] = {}
+    terms = []
+    for declaration in list_members(task):
+        expression, argument = declaration.expr, arguments.get(declaration.name)
+        if expression is None or not contains_files(declaration.type):
+            continue
+        if argument is not None and (declaration.type.optional or is_defined(argument)):
+            continue
+        is_private = any(declaration is other for other in task.postinputs)
+        is_in_image = has_image and is_private and not list_identifiers(expression)
+        # The runner reports an error, if it evaluates the declaration.
+        with suppress(WorkflowError):
+            term = folder.fold_expression(expression)
+            terms += [] if isinstance(term, Constant) else [term]
+            for path in list_term_sources(term, declaration.type, plan.library):
+                is_in_work_directory = is_private and "/" not in path
+                if not is_in_work_directory and not (is_in_image and path.startswith("/")):
+                    paths[path] = None
+    if paths:
+        # The arguments need no look-up, which takes a request for a URL.
+        values = [term.value for term in arguments.values() if isinstance(term, Constant)]
+        known_paths = {path for value in values for path in list_paths(value)}
+        paths = {path: None for path in paths if path in known_paths or plan.files.has_file(path)}
+    return DeclaredFiles(tuple(paths), tuple(terms))
