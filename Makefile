@@ -87,6 +87,7 @@ fault-suite:
 
 # The test runs its scripts concurrently itself, each with a timeout.
 test-known-bugs: handoff
+	@packaging/install-miniwdl
 	@$(INSTALL_DEPENDENCIES) demo test
 	$(PYTEST) --numprocesses 0 --timeout 0 tests/known_bugs
 

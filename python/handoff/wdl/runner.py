@@ -80,7 +80,7 @@ def _split_array(task_name: str, action: SplitAction, sandbox: Sandbox) -> None:
 def _run_request(request: Request, container_arguments: list[str]) -> None:
     restore_locale_variable()
     select_float_format(request.wdl_version)
-    sandbox = Sandbox(request, has_container=bool(container_arguments))
+    sandbox = Sandbox(request, container_arguments)
     for term in request.prerequisites:
         sandbox.evaluate_term(term)
     if isinstance(request.action, CallAction):

@@ -16,8 +16,6 @@ from handoff.wdl.paths import split_location
 from handoff.wdl.records import Records
 from handoff.wdl.terms import EVALUATION_ERRORS, Term, WorkflowError, describe_error, evaluate_term
 
-# Where a container has the sandbox; see docs/containers.md.
-_CONTAINER_ROOT = "/var/opt/handoff-task/work"
 _MAX_PATH_LENGTH = 4096
 # What may follow a path or its stem in a text.
 _PATH_END_PATTERN = r"""[.\s"'`,;:=)}\]|&<>]|$"""
@@ -35,6 +33,11 @@ def is_within(path: str, directory: str) -> bool:
     return f"{path}/".startswith(f"{directory}/")
 
 
+def _find_container_root(container_arguments: list[str]) -> str:
+    """Returns where the container has the sandbox; see docs/containers.md."""
+    return next(argument.removeprefix("--pwd=") for argument in container_arguments if argument.startswith("--pwd="))
+
+
 class Sandbox(FileAccess):
     """Evaluates the terms of a request. This process has the sandbox at `root`, and the command at `visible_root`.
 
@@ -42,10 +45,10 @@ class Sandbox(FileAccess):
     not do, because `mv`, `cp -a`, `tar` and `stat` act on the link.
     """
 
-    def __init__(self, request: Request, has_container: bool) -> None:
+    def __init__(self, request: Request, container_arguments: list[str]) -> None:
         self.root = os.getcwd()
-        self.visible_root = _CONTAINER_ROOT if has_container else self.root
-        self.has_container = has_container
+        self.has_container = bool(container_arguments)
+        self.visible_root = _find_container_root(container_arguments) if self.has_container else self.root
         self.records = Records("in")
         super().__init__(self.records.written_files)
         self._source_files, self._locations = request.source_files, request.locations
