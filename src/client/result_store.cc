@@ -7,6 +7,14 @@
 #include "job/local_files.h"
 
 namespace handoff {
+
+bool is_read_failure(const absl::Status& status) {
+  // An entry is gone, or has a type or a name that no result has.
+  constexpr int kContentErrors[] = {ENOENT, ENOTDIR, EISDIR, ELOOP, EEXIST, ENAMETOOLONG, ENXIO};
+  if (const int error_number = get_errno(status); error_number != 0)
+    return std::ranges::count(kContentErrors, error_number) == 0;
+  return absl::IsUnavailable(status) || absl::IsPermissionDenied(status) || absl::IsResourceExhausted(status);
+}
 namespace {
 
 namespace fs = std::filesystem;
@@ -51,8 +59,11 @@ absl::StatusOr<std::vector<bool>> DirectoryStore::compare_contents(const std::ve
                   [&](size_t index) { flush_dirty_pages(locations[index]); });
   const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(locations);
   std::vector<bool> matches(paths.size());
-  for (size_t index = 0; index < paths.size(); ++index)
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (is_read_failure(contents[index].status()))
+      return add_context(contents[index].status(), "cannot verify result " + locations[index]);
     matches[index] = contents[index].ok() && *contents[index] == manifest.results.at(paths[index]).content;
+  }
   return matches;
 }
 

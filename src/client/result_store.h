@@ -66,4 +66,7 @@ class DirectoryStore final : public ResultStore {
   const std::filesystem::path directory_;
 };
 
+// Whether `status`, from hashing a result, says nothing about its content. Such an error must not outdate the result.
+bool is_read_failure(const absl::Status& status);
+
 }  // namespace handoff

@@ -239,19 +239,15 @@ absl::StatusOr<std::vector<bool>> UrlStore::compare_contents(const std::vector<s
                                                              const Manifest& manifest) {
   std::vector<absl::StatusOr<FileDigest>> digests(paths.size());
   std::atomic<bool> has_failed = false;
-  // An outage or a refusal says nothing about a result, and must not outdate it.
-  const auto is_store_error = [](const absl::Status& status) {
-    return absl::IsUnavailable(status) || absl::IsPermissionDenied(status);
-  };
   run_in_parallel(paths.size(), kReadThreadCount, [&](size_t index) {
     if (has_failed) return;
     digests[index] = location_.hash_result({paths[index], manifest.results.at(paths[index]).content.is_directory});
-    if (is_store_error(digests[index].status())) has_failed = true;
+    if (is_read_failure(digests[index].status())) has_failed = true;
   });
   std::vector<bool> matches(paths.size());
   for (size_t index = 0; index < paths.size(); ++index) {
     const absl::StatusOr<FileDigest>& digest = digests[index];
-    if (is_store_error(digest.status())) return digest.status();
+    if (is_read_failure(digest.status())) return digest.status();
     const ObjectContent& content = manifest.results.at(paths[index]).content;
     matches[index] = digest.ok() && digest->size_bytes == content.size_bytes && digest->checksum == content.checksum;
   }
