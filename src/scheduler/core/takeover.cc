@@ -118,9 +118,15 @@ class SourceFinder {
   }
 
   bool has_held_copy(ObjectIndex output) const {
-    const ObjectIndex held_output =
-        find_held_output(job_, output, held_job_, sources_[job_.graph->get_producer(output)]);
-    return held_job_.has_copy(held_output) || held_job_.objects[held_output].silent_count > 0;
+    const TaskIndex task = job_.graph->get_producer(output);
+    const ObjectIndex held_output = find_held_output(job_, output, held_job_, sources_[task]);
+    const Object& object = held_job_.objects[held_output];
+    if (object.present_count + object.silent_count > 0 || held_job_.is_in_store(held_output) ||
+        held_job_.is_absent(held_output))
+      return true;
+    // adopt_commit keeps the exports of a task only if all of them are intact.
+    return held_job_.has_copy(held_output) && job_.graph->is_result(output) &&
+           has_delivered_results(job_, task, held_job_, sources_[task]);
   }
 
   // Returns by task whether it runs anew, or may rerun after the loss of a worker.
