@@ -63,8 +63,16 @@ TEST_P(ExportTest, DirectoryKeepsItsChecksum) {
   EXPECT_NE(read_version({"task/out", true}), version);
 }
 
-TEST_P(ExportTest, KeepsWhatItReplacesUnlessNothingIsLost) {
+TEST_P(ExportTest, KeepsTheBytesThatItHasOnlyRepeatedWhenARerunReplacesThem) {
   ASSERT_OK(storage_->write_object(url_ + "task/out", "equal"));
+  for (const uint64_t sequence : {1, 2}) ASSERT_OK(export_result({.sequence = sequence, .contents = "equal"}));
+  EXPECT_THAT(read_backups(), IsEmpty());
+  ASSERT_OK(export_result({.sequence = 3, .contents = "rerun"}));
+  ASSERT_OK(export_result({.sequence = 4, .contents = "again"}));
+  EXPECT_THAT(read_backups(), UnorderedElementsAre("equal"));
+}
+
+TEST_P(ExportTest, KeepsWhatItReplacesUnlessNothingIsLost) {
   ASSERT_OK(export_result({.sequence = 1, .contents = "equal"}));
   ASSERT_OK(export_result({.sequence = 2, .contents = "rerun"}));
   ASSERT_OK(storage_->write_object(url_ + "task/out", "discarded"));
