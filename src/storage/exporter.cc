@@ -87,8 +87,9 @@ class ExportProcedure {
       if (record.has_intent() && is_s3_)
         HANDOFF_RETURN_IF_ERROR(abort_backup_uploads(context_.storage, context_.results_url, id));
       if (id.epoch != context_.id.epoch || !context_.is_own_record(record)) continue;
-      for (const pb::ExportReceipt::Result& result : record.receipt().results())
-        context_.own_versions.emplace(result.path(), result.version());
+      for (const pb::ExportReceipt::Result& result : record.receipt().results()) {
+        if (!result.is_repetition()) context_.own_versions.emplace(result.path(), result.version());
+      }
       for (const pb::ExportIntent::Upload& upload : record.intent().uploads()) {
         if (!upload.token().empty()) context_.own_uploads.emplace(upload.path(), upload.token());
       }
@@ -109,6 +110,7 @@ class ExportProcedure {
       *result.mutable_content() = order.results(index).content();
       result.set_attempt(order.results(index).id().attempt());
       result.set_version(versions[index]);
+      result.set_is_repetition(staged_export_->is_repetition(result.path()));
     }
     return receipt;
   }

@@ -154,7 +154,9 @@ class FileExport final : public StagedExport {
       return false;
     const absl::StatusOr<FileDigest> digest =
         hash_stored_result(context_.storage, context_.results_url, get_result(index));
-    return digest.ok() && *digest == expected_digest;
+    if (!digest.ok() || *digest != expected_digest) return false;
+    add_repeated_path(get_result(index).path);
+    return true;
   }
 
   absl::Status publish_result(size_t index) const {

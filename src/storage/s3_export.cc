@@ -212,13 +212,19 @@ class S3Export final : public StagedExport {
     // In SeaweedFS, an object whose completion has raced with its abort cannot even be read.
     if (!context_.own_uploads.empty()) {
       HANDOFF_ASSIGN_OR_RETURN(const std::string token, read_upload_token(client_, get_url(occupant.name)));
-      if (context_.own_uploads.contains({occupant.name, token})) return absl::OkStatus();
+      if (context_.own_uploads.contains({occupant.name, token})) {
+        add_repeated_path(occupant.name);
+        return absl::OkStatus();
+      }
     }
     if (const Object* object = find_object(occupant.name);
         object != nullptr && object->member.digest.size_bytes == occupant.size_bytes) {
       HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest,
                                hash_stored_result(context_.storage, context_.results_url, {occupant.name}));
-      if (digest == object->member.digest) return absl::OkStatus();
+      if (digest == object->member.digest) {
+        add_repeated_path(occupant.name);
+        return absl::OkStatus();
+      }
     }
     HANDOFF_ASSIGN_OR_RETURN(
         backup->url, choose_backup_url(context_.storage, context_.results_url, intent_->backup_name(), occupant.name));

@@ -1,6 +1,7 @@
 // The steps of an export that differ between file:// and S3. Every `results_url` here ends with a slash.
 #pragma once
 
+#include <mutex>
 #include <set>
 
 #include "protocol/worker.pb.h"
@@ -17,7 +18,7 @@ struct ExportContext {
   TimeUs lease_us = 0;
   uint64_t writer_id = 0;
   EpochOwners& epoch_owners;
-  // The path and the version of each result that this job has exported before.
+  // The path and the version of each result that this job has exported before, unless that was a repetition.
   std::set<std::pair<std::string, std::string>> own_versions;
   // The path and the token of each S3 upload of this job's aborted exports, which may have completed.
   std::set<std::pair<std::string, std::string>> own_uploads;
@@ -55,6 +56,24 @@ class StagedExport {
   // Aborts the uploads to the same paths that no intent names: their worker has died before it wrote its intent, or the
   // reply with their id was lost. Requires that publish_results has succeeded.
   virtual absl::Status abort_orphaned_uploads() { return absl::OkStatus(); }
+
+  // Whether publish_results has called add_repeated_path for the result `path`, or for an object in it.
+  bool is_repetition(const std::string& path) const {
+    const std::lock_guard lock(repetition_mutex_);
+    const auto member = repeated_paths_.lower_bound(path + "/");
+    return repeated_paths_.contains(path) || (member != repeated_paths_.end() && member->starts_with(path + "/"));
+  }
+
+ protected:
+  // Records that an occupant got no backup although this job is not known to have brought its bytes. Thread-safe.
+  void add_repeated_path(std::string path) const {
+    const std::lock_guard lock(repetition_mutex_);
+    repeated_paths_.insert(std::move(path));
+  }
+
+ private:
+  mutable std::mutex repetition_mutex_;
+  mutable std::set<std::string> repeated_paths_;
 };
 
 // `context` must outlive the result.
