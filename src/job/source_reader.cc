@@ -48,7 +48,7 @@ static_assert(sizeof(Report) <= PIPE_BUF);
   };
   FileStorage files;
   for (size_t offset = 0; offset < indexes.size(); offset += stride) {
-    const absl::StatusOr<SourceState> state = read_source_state(
+    const absl::StatusOr<pb::VersionedSource> state = read_source_state(
         files, locations[indexes[offset]],
         [&] {
           if (get_time_us() - reported_at_us > kPollIntervalMs * kMillisecond) write_report({});
@@ -56,10 +56,10 @@ static_assert(sizeof(Report) <= PIPE_BUF);
         use);
     Report report{.index = indexes[offset], .code = state.status().code()};
     if (state.ok()) {
-      report.size_bytes = state->source.size_bytes();
-      report.is_directory = state->source.is_directory();
+      report.size_bytes = state->size_bytes();
+      report.is_directory = state->is_directory();
     }
-    const std::string_view text = state.ok() ? state->source.version() : get_message(state.status());
+    const std::string_view text = state.ok() ? state->version() : get_message(state.status());
     text.copy(report.text, sizeof(report.text) - 1);
     write_report(report);
   }

@@ -41,7 +41,7 @@ int64_t convert_time(const statx_timestamp& time) {
 
 // The device number differs between the machines that mount a file, so neither version has it.
 ObjectInfo describe_file(const struct statx& attributes) {
-  ObjectInfo info{.changed_at_ns = convert_time(attributes.stx_ctime), .is_directory = S_ISDIR(attributes.stx_mode)};
+  ObjectInfo info{.is_directory = S_ISDIR(attributes.stx_mode)};
   if (info.is_directory) return info;
   info.size_bytes = attributes.stx_size;
   info.version = fmt::format("{}@{}.{:09}", info.size_bytes, attributes.stx_mtime.tv_sec, attributes.stx_mtime.tv_nsec);

@@ -158,8 +158,7 @@ absl::StatusOr<ObjectInfo> describe_response(std::string_view url, const HttpRes
   const bool has_strong_etag = etag.size() > 2 && (etag.starts_with('"') || has_scheme(url, UrlScheme::kS3));
   info.change_stamp = info.version =
       has_strong_etag ? remove_quotes(etag) : fmt::format("{}@{}{}", *size_bytes, time_text, etag);
-  if (const std::optional<absl::Time> time = parse_http_date(time_text))
-    info.changed_at_ns = info.modified_at_ns = absl::ToUnixNanos(*time);
+  if (const std::optional<absl::Time> time = parse_http_date(time_text)) info.modified_at_ns = absl::ToUnixNanos(*time);
   info.is_executable = !response.get_header(kExecutableHeader).empty();
   info.link_target = unescape_url_text(response.get_header(kLinkHeader));
   return info;

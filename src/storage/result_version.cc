@@ -159,7 +159,7 @@ absl::StatusOr<FileDigest> hash_stored_result(Storage& storage, const std::strin
   }
   std::error_code error;
   const fs::path parent = fs::temp_directory_path(error) / ("handoff-verify-" + generate_random_hex(8));
-  if (error) return make_errno_status(error.value(), "the temporary directory");
+  if (error) return absl::ResourceExhaustedError("the temporary directory: " + error.message());
   HANDOFF_RETURN_IF_ERROR(make_private_directories(parent));
   const absl::Status status = download_result_directory(storage, url, parent / "result");
   absl::StatusOr<FileDigest> digest = status.ok() ? hash_directory(parent / "result") : status;

@@ -27,7 +27,7 @@ ObjectInfo describe_contents(const XmlElement& contents) {
   info.change_stamp = info.version = remove_quotes(contents.get_text("ETag"));
   if (absl::Time time;
       absl::ParseTime(absl::RFC3339_full, std::string(contents.get_text("LastModified")), &time, nullptr))
-    info.changed_at_ns = info.modified_at_ns = absl::ToUnixNanos(time);
+    info.modified_at_ns = absl::ToUnixNanos(time);
   return info;
 }
 

@@ -135,8 +135,8 @@ absl::Status check_imported_links(std::string_view url, std::span<const ObjectIn
 
 }  // namespace
 
-absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view location,
-                                              const ProgressCallback& on_progress, SourceUse use) {
+absl::StatusOr<pb::VersionedSource> read_source_state(Storage& storage, std::string_view location,
+                                                      const ProgressCallback& on_progress, SourceUse use) {
   const std::string url = convert_to_url(location);
   HANDOFF_ASSIGN_OR_RETURN(const Url parsed, parse_url(url));
   ObjectInfo info{.is_directory = true};
@@ -146,32 +146,28 @@ absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view
   const bool is_import = use == SourceUse::kImport;
   if (is_import && parsed.scheme == UrlScheme::kFile && !info.is_directory)
     HANDOFF_RETURN_IF_ERROR(check_readable_file(parsed.path));
-  SourceState state{.changed_at_ns = info.changed_at_ns};
-  state.source.set_version(info.version);
-  state.source.set_size_bytes(info.size_bytes);
+  pb::VersionedSource source;
+  source.set_version(info.version);
+  source.set_size_bytes(info.size_bytes);
   if (info.is_directory) {
-    const auto add_entry = [&](const ObjectInfo& entry) {
-      state.changed_at_ns = std::max(state.changed_at_ns, entry.changed_at_ns);
+    const auto add_entry = [&](const ObjectInfo&) {
       if (on_progress) on_progress();
     };
     HANDOFF_ASSIGN_OR_RETURN(
         const std::vector<ObjectInfo> entries,
         list_source_tree(storage, url, {.requires_readable_files = is_import, .on_stat = add_entry}));
     if (parsed.scheme == UrlScheme::kS3) std::ranges::for_each(entries, add_entry);
-    state.source = describe_directory(entries);
+    source = describe_directory(entries);
   }
-  state.source.set_location(std::string(location));
-  return state;
+  source.set_location(std::string(location));
+  return source;
 }
 
 absl::StatusOr<pb::VersionedSource> read_source_version(Storage& storage, std::string_view location,
                                                         TimeUs mount_timeout_us) {
   HANDOFF_ASSIGN_OR_RETURN(const Url parsed, parse_url(convert_to_url(location)));
-  const auto state = std::make_shared<SourceState>();
-  if (parsed.scheme != UrlScheme::kFile) {
-    HANDOFF_ASSIGN_OR_RETURN(*state, read_source_state(storage, location));
-    return std::move(state->source);
-  }
+  if (parsed.scheme != UrlScheme::kFile) return read_source_state(storage, location);
+  const auto state = std::make_shared<pb::VersionedSource>();
   const absl::Status status = run_with_progress_timeout(
       mount_timeout_us, [state, location = std::string(location)](const ProgressCallback& on_progress) {
         FileStorage files;
@@ -181,7 +177,7 @@ absl::StatusOr<pb::VersionedSource> read_source_version(Storage& storage, std::s
   if (absl::IsDeadlineExceeded(status))
     return make_storage_error(absl::StatusCode::kUnavailable, location, get_message(status));
   HANDOFF_RETURN_IF_ERROR(status);
-  return std::move(state->source);
+  return std::move(*state);
 }
 
 std::vector<absl::StatusOr<pb::VersionedSource>> read_source_versions(Storage& storage,

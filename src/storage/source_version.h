@@ -24,16 +24,11 @@ absl::StatusOr<pb::VersionedSource> read_source_version(Storage& storage, std::s
 // file:// entry must be a readable file or directory, or a link to one.
 enum class SourceUse { kExternal, kImport };
 
-struct SourceState {
-  pb::VersionedSource source;
-  int64_t changed_at_ns = 0;  // The latest ObjectInfo::changed_at_ns of the source and of everything below it.
-};
-
 // Like read_source_version, but without a timeout. For a path it uses only the calling thread, and calls `on_progress`
 // after each stat in a directory.
-absl::StatusOr<SourceState> read_source_state(Storage& storage, std::string_view location,
-                                              const ProgressCallback& on_progress = {},
-                                              SourceUse use = SourceUse::kExternal);
+absl::StatusOr<pb::VersionedSource> read_source_state(Storage& storage, std::string_view location,
+                                                      const ProgressCallback& on_progress = {},
+                                                      SourceUse use = SourceUse::kExternal);
 
 // Calls read_source_version for many locations concurrently. After the first kUnavailable, the locations that are left
 // get that error.

@@ -40,7 +40,6 @@ struct ObjectInfo {
   // Like `version`, but for a file it also has the inode and the change time, which no program can preserve.
   std::string change_stamp;
   int64_t modified_at_ns = 0;  // Since 1970; 0: unknown.
-  int64_t changed_at_ns = 0;   // Likewise. The change time of a file, and otherwise `modified_at_ns`.
   bool is_directory = false;
   // An S3 listing does not report these two, and S3 has them only for the entries of exported directories.
   bool is_executable = false;
