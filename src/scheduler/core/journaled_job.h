@@ -47,7 +47,7 @@ struct TaskRow {
   uint32_t run_time_ms = 0;
   uint32_t failure_count = 0;
   uint32_t rerun_count = 0;
-  uint32_t loss_count = 0;        // Workers lost while the task was assigned to them.
+  uint32_t loss_count = 0;        // Workers lost while the task was assigned to them. Of an upload, its reopenings.
   uint32_t retry_at_unix_s = 0;   // The end of its retry_delay, rounded up. 0: none.
   uint16_t next_memory_step = 0;  // Selects the value of a `memory` list.
   TaskState state = TaskState::kPending;

@@ -47,16 +47,27 @@ bool is_lost_before_save(const Job& job, ObjectIndex object) {
          job.objects[object].reference_count > 0;
 }
 
+void abandon_unavailable_upload(State& state, Job& job, ObjectIndex object) {
+  abandon_object(state, job, object, "has replica_count=0, and the client " + job.uploads.unavailable.at(object));
+}
+
+void recover_unavailable_upload(State& state, Job& job, ObjectIndex object) {
+  if (!job.is_lost(object)) return;
+  if (!was_upload_reopened(job, object)) return abandon_unavailable_upload(state, job, object);
+  if (job.objects[object].silent_count > 0) {
+    state.worklists.unconfirmed_losses.insert(job.get_key(object));
+  } else {
+    start_missing_wait(state, job, object);
+  }
+}
+
 void recover_object(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   const TaskIndex producer = job.graph->get_producer(object);
   const TaskRow& row = job.get_row(producer);
   if (job.has_stored_copy(object)) review_stored_copy(state, job, object);
   if (entry.is_available) return;
-  if (const auto cause = job.uploads.unavailable.find(object); cause != job.uploads.unavailable.end()) {
-    if (job.has_copy(object)) return;
-    return abandon_object(state, job, object, "has replica_count=0, and the client " + cause->second);
-  }
+  if (job.uploads.unavailable.contains(object)) return recover_unavailable_upload(state, job, object);
   if (row.state == TaskState::kSaving && job.is_upload(producer)) {
     if (job.has_copy(object) || job.uploads.in_flight.contains(object) || !entry.is_needed()) return;
     delete_incomplete_replicas(state, job, object);
@@ -207,6 +218,8 @@ void expire_missing_objects(State& state) {
       discard_unsaved_outputs(state, *job, job->graph->get_producer(object));
     } else if (job == nullptr || !job->is_lost(object) || !state.missing_objects.contains(key)) {
       state.missing_objects.erase(key);
+    } else if (job->uploads.unavailable.contains(object)) {
+      abandon_unavailable_upload(state, *job, object);
     } else if (job->can_rerun(job->graph->get_producer(object))) {
       continue;  // A stopped job has waited for this result, and now ends without it.
     } else if (!job->is_upload(job->graph->get_producer(object))) {

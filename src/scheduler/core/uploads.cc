@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "scheduler/core/admission.h"
+#include "scheduler/core/commit.h"
 #include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/locations.h"
@@ -97,6 +98,21 @@ void cancel_all_pushes(State& state, Job& job) {
   while (!job.uploads.in_flight.empty()) cancel_push(state, job, job.uploads.in_flight.begin()->first);
 }
 
+// Undoes reopen_lost_upload for the [files] that have not arrived again.
+void close_reopened_uploads(State& state, Job& job) {
+  std::vector<ObjectIndex> objects;
+  std::ranges::copy(job.uploads.in_flight | std::views::keys, std::back_inserter(objects));
+  std::ranges::copy(job.uploads.unplaced | std::views::values, std::back_inserter(objects));
+  for (const ObjectIndex object : objects) {
+    const TaskIndex task = job.graph->get_producer(object);
+    if (!was_upload_reopened(job, object) || job.is_kept(task) || job.get_row(task).state != TaskState::kSaving) continue;
+    cancel_push(state, job, object);
+    job.uploads.unplaced.erase({job.get_rank(task), object});
+    mark_saved(state, job, task);
+    state.worklists.lost_objects.push_back(job.get_key(object));
+  }
+}
+
 // end_completed_jobs stops the job's tasks, and fails it once its results are collected.
 void abort_submit(State& state, Job& job, const std::string& error) {
   if (!job.totals.submit_error().empty()) return;
@@ -146,7 +162,10 @@ void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
       job.uploads.unavailable.contains(object)) {
     return;
   }
-  set_task_state(state, job, task, TaskState::kSaving);
+  TaskRow row = job.get_row(task);
+  row.state = TaskState::kSaving;
+  ++row.loss_count;
+  update_task(state, job, task, row);
   for (const ObjectIndex output : job.get_outputs(task)) {
     end_missing_wait(state, job, output);
     state.worklists.lost_objects.push_back(job.get_key(output));
@@ -211,6 +230,7 @@ void check_submitter(State& state, Job& job) {
   if (job.counts.open_upload_count == 0 && uploads.in_flight.empty()) state.uploading_jobs.erase(job.get_id());
   const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
   if (state.now < last_contact_at + kUploadTimeoutUs || !job.totals.submit_error().empty()) return;
+  if (count_open_files(job) > 0) close_reopened_uploads(state, job);
   if (count_open_files(job) == 0) return cancel_all_pushes(state, job);
   const std::optional<ObjectIndex> object =
       uploads.in_flight.empty() ? find_unplaced_upload(job) : uploads.in_flight.begin()->first;
@@ -227,7 +247,7 @@ void summarize_uploads(const Job& job, bool is_ending, pb::JobStatus* status) {
   // An unavailable upload is not open, so that its consumers can fail.
   for (const auto& [object, cause] : job.uploads.unavailable) {
     if (!status->upload_error().empty()) return;
-    if (!job.can_recompute(object)) status->set_upload_error("the client " + cause);
+    if (!job.can_recompute(object) && !was_upload_reopened(job, object)) status->set_upload_error("the client " + cause);
   }
   if (is_ending && status->upload_error().empty() && count_open_files(job) > 0)
     status->set_upload_error(fmt::format("the job ended before the upload of {} input files", count_open_files(job)));

@@ -61,6 +61,96 @@ TEST_F(UploadsTest, SubmitterThatMissedItsLastReplyPushesALostFileAgain) {
   EXPECT_EQ(fetch_count, 1);
 }
 
+// Worker 1 has exited with the file in mid-drain, and worker 2 awaits the push of the attached client.
+class ReopenedUploadTest : public UploadsTest {
+ protected:
+  void SetUp() override {
+    UploadsTest::SetUp();
+    advance_time(kSecond);
+    pb::WorkerMessage message;
+    message.mutable_drain_request()->set_was_signaled(true);
+    send_message(1, message);
+    exit_worker(1);
+    responsive_worker_ids_ = {2};
+    connect_worker(2);
+    for (int request_count = 0; request_count < 4; ++request_count) {
+      advance_time(kSecond);
+      send_attached_request({});
+    }
+    ASSERT_EQ(get_status().unsaved_file_count(), 1);
+  }
+
+  void send_attached_request(pb::UploadRequest upload) {
+    upload.set_job(1);
+    upload.set_stays_attached(true);
+    pb::ClientRequest request;
+    request.set_protocol_version(kProtocolVersion);
+    *request.mutable_upload() = upload;
+    scheduler_->handle_client_request(kClientConnection, request);
+  }
+
+  void report_changed_file() {
+    pb::UploadRequest upload;
+    upload.add_unavailable()->set_object(file_id_.object());
+    upload.mutable_unavailable(0)->set_cause("found a changed file");
+    send_attached_request(upload);
+  }
+
+  void expect_start_after_return() {
+    advance_time(5 * 60 * kSecond);
+    EXPECT_EQ(get_status().upload_error(), "");
+    pb::InventoryEntry replica;
+    *replica.mutable_id() = file_id_;
+    to_proto(ObjectContent{100, {7, 1}}, replica.mutable_content());
+    responsive_worker_ids_ = {1, 2, 3};
+    std::vector<pb::Fetch> fetches;
+    on_message_ = [&](uint64_t worker_id, const pb::SchedulerMessage& command) {
+      if (worker_id == 3 && command.has_fetch()) fetches.push_back(command.fetch());
+    };
+    connect_worker(1, 1, {replica});
+    connect_worker(3, 8);
+    advance_time(kSecond);
+    EXPECT_THAT(get_status().errors(), testing::IsEmpty());
+    ASSERT_EQ(fetches.size(), 1);
+    pb::WorkerMessage message;
+    *message.mutable_fetch_finished()->mutable_id() = fetches[0].id();
+    message.mutable_fetch_finished()->set_fetch_id(fetches[0].fetch_id());
+    send_message(3, message);
+    advance_time(kSecond);
+    EXPECT_EQ(assigned_attempts_[3].size(), 1);
+  }
+
+  void expect_failure_after_absence(const std::string& cause) {
+    advance_time(32 * options_.missing_input_timeout_us);
+    EXPECT_THAT(get_status().errors(), testing::ElementsAre(testing::HasSubstr("files/reads has replica_count=0" + cause)));
+  }
+
+  pb::JobStatus get_status() const { return query_status(1).job_status(); }
+};
+
+TEST_F(ReopenedUploadTest, AwaitsTheHolderIfTheClientIsSilent) { expect_start_after_return(); }
+
+TEST_F(ReopenedUploadTest, AwaitsTheHolderAfterASchedulerRestart) {
+  advance_time(kSecond);
+  restart_scheduler();
+  connect_worker(2);
+  expect_start_after_return();
+}
+
+TEST_F(ReopenedUploadTest, AwaitsTheHolderIfTheFileHasChanged) {
+  report_changed_file();
+  expect_start_after_return();
+}
+
+TEST_F(ReopenedUploadTest, SilentClientFailsTheReadersAfterTheAbsence) {
+  expect_failure_after_absence(" and was uploaded by the submitter");
+}
+
+TEST_F(ReopenedUploadTest, ChangedFileFailsTheReadersAfterTheAbsence) {
+  report_changed_file();
+  expect_failure_after_absence(", and the client found a changed file");
+}
+
 TEST_F(SchedulerTest, RepeatedSubmitCountsAsContactWithTheSubmitter) {
   connect_worker(1);
   const auto job = compile_json_lines(R"({"files":{"reads":"reads"}}
