@@ -94,6 +94,30 @@ def test_home_of_tasks_is_a_directory_that_systemd_creates_for_the_worker():
     assert home in re.search(r"^StateDirectory=(.*)", unit, re.MULTILINE)[1].split()
 
 
+@pytest.mark.parametrize(
+    ("mount_point", "options", "has_identity", "exit_code"),
+    [
+        ("scratch", "nofail", False, 1),
+        ("scratch/handoff", "defaults", False, 1),
+        ("scratch", "nofail", True, 0),
+        ("scratch", "noauto", False, 0),
+        ("scr", "nofail", False, 0),
+    ],
+)
+def test_worker_service_awaits_its_disk(tmp_path, mount_point, options, has_identity, exit_code):
+    unit = (REPOSITORY / "packaging/systemd/handoff-worker.service").read_text().replace("\\\n", " ")
+    [script] = re.findall(r"^ExecStartPre=sh -c '(.*)'$", unit, re.MULTILINE)
+    directory = tmp_path.resolve() / "scratch/handoff"
+    directory.mkdir(parents=True)
+    if has_identity:
+        (directory / "identity").touch()
+    fstab = tmp_path / "fstab"
+    fstab.write_text(f"/dev/a / ext4 defaults 0 1\n/dev/b {tmp_path.resolve() / mount_point} ext4 {options} 0 2\n")
+    environment = {**ENVIRONMENT, "LIBMOUNT_FSTAB": str(fstab), "HANDOFF_WORKER_DIRECTORY": str(directory)}
+    result = subprocess.run(["sh", "-c", script.replace("$$", "$")], env=environment, capture_output=True, text=True)
+    assert (result.returncode, "is not mounted" in result.stderr) == (exit_code, exit_code == 1)
+
+
 def test_systemd_waits_for_the_default_drain():
     unit = (REPOSITORY / "packaging/systemd/handoff-worker.service").read_text()
     usage = run_command(BINARY, "worker", "--help", directory=REPOSITORY)
