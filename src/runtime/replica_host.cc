@@ -13,8 +13,7 @@ namespace handoff::worker {
 namespace {
 
 constexpr auto kRetryDelay = std::chrono::seconds(1);
-// A rename pins its replica, which keeps the job's directory on the full disk.
-constexpr TimeUs kRenameTimeoutUs = 60 * kSecond;
+constexpr TimeUs kRenameWarningIntervalUs = 60 * kSecond;
 
 void run_after_retry_delay(EventLoop& loop, std::function<void()> work, std::chrono::microseconds delay = kRetryDelay) {
   const auto timer = std::make_shared<asio::steady_timer>(loop.io_context, delay);
@@ -240,23 +239,36 @@ void ReplicaHost::apply_effect(const SyncReplica& effect) {
   });
 }
 
-void ReplicaHost::apply_effect(const RenameReplica& effect) { start_rename(effect, get_time_us() + kRenameTimeoutUs); }
-
-void ReplicaHost::start_rename(const RenameReplica& effect, TimeUs deadline_us) {
-  const auto report_status = [this, effect](const absl::Status& status) {
-    if (!status.ok()) log_warning("cannot take over a replica of a held job: {}", get_message(status));
-    loop_.post_event(ReplicaRenamed{effect.old_id, effect.id, status.ok()});
-  };
-  asio::post(loop_.download_pool, [this, effect, deadline_us, report_status] {
-    const absl::Status status = store_.rename_replica(effect.old_id, effect.id, effect.is_cache);
-    if (status.ok()) ++removed_entry_count;
-    if (is_exhaustion(status) && store_.find_replica(effect.old_id) && get_time_us() < deadline_us) {
-      return run_after_retry_delay(loop_, [this, effect, deadline_us] { start_rename(effect, deadline_us); });
+void ReplicaHost::apply_effect(const RenameReplica& effect) {
+  const auto finish_rename = [this, effect](const absl::Status& status) {
+    if (status.ok()) {
+      finish_publication({effect.id}, status);
+    } else {
+      // The bytes were durable under the old name, so they are read again instead of being discarded.
+      log_warning("cannot sync a replica of a held job: {}", get_message(status));
+      store_.mark_unreadable(effect.id);
+      loop_.post_event(ReplicaCorrupt{effect.id, std::nullopt, /*is_unreadable=*/true});
     }
-    if (status.ok() && !effect.is_cache) return publish_replicas({effect.id}, report_status);
+    loop_.post_event(ReplicaRenamed{effect.old_id, effect.id});
+  };
+  asio::post(loop_.download_pool, [this, effect, finish_rename] {
+    const absl::Status status = store_.rename_replica(effect.old_id, effect.id, effect.is_cache);
+    if (!store_.find_replica(effect.id)) return report_rename_failure(effect, status);
+    ++removed_entry_count;
+    if (!effect.is_cache) return sync_queue_.sync_replicas({effect.id}, finish_rename);
     offer_replica(effect.id);
-    report_status(status);
+    loop_.post_event(ReplicaRenamed{effect.old_id, effect.id});
   });
+}
+
+void ReplicaHost::report_rename_failure(const RenameReplica& effect, const absl::Status& status) {
+  if (get_time_us() >= next_rename_warning_us_) {
+    next_rename_warning_us_ = get_time_us() + kRenameWarningIntervalUs;
+    log_warning("cannot take over a replica of a held job: {}", get_message(status));
+  }
+  const ReplicaRenamed event{effect.old_id, effect.id, false, /*must_repeat=*/!store_.is_missing(effect.old_id)};
+  if (!event.must_repeat) return loop_.post_event(event);
+  run_after_retry_delay(loop_, [this, event] { loop_.handle_event(event); });
 }
 
 void ReplicaHost::apply_effect(const VerifyReplica& effect) {

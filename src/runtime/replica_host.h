@@ -85,8 +85,7 @@ class ReplicaHost {
   void store_download(const ObjectId& id);
   void report_download(const ObjectId& id);
   void finish_download(const ObjectId& id);
-  // Repeats the rename until `deadline_us` while the file system is full.
-  void start_rename(const RenameReplica& effect, TimeUs deadline_us);
+  void report_rename_failure(const RenameReplica& effect, const absl::Status& status);
   void finish_publication(const std::vector<ObjectId>& ids, const absl::Status& status);
   void report_sync(std::span<const ObjectId> ids, const absl::Status& status);
   absl::Status delete_files(std::vector<ObjectId>& remaining_ids);
@@ -100,6 +99,7 @@ class ReplicaHost {
   const uint32_t max_early_report_count_;
   uint32_t early_report_count_ = 0;
   bool is_checking_quarantine_ = false;
+  TimeUs next_rename_warning_us_ = 0;  // Only for the thread of `download_pool`.
   absl::flat_hash_set<ObjectId> downloading_ids_;
   std::map<ObjectId, UrlDownload> url_downloads_;
   PageCache page_cache_;

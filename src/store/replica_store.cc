@@ -472,6 +472,16 @@ bool ReplicaStore::is_unreadable(const ObjectId& id) const {
   return entries_.contains(id) && entries_.at(id).is_unreadable;
 }
 
+void ReplicaStore::mark_unreadable(const ObjectId& id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.is_unreadable = true;
+}
+
+bool ReplicaStore::is_missing(const ObjectId& id) const {
+  const std::shared_ptr<SharedFile> replica = find_replica(id);
+  return !replica || (!awaits_restore(id) && ::access(replica->path.c_str(), F_OK) != 0 && is_missing_file(errno));
+}
+
 bool ReplicaStore::has_quarantined_replicas() const {
   const std::lock_guard lock(mutex_);
   return !quarantined_entries_.empty();

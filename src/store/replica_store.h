@@ -94,6 +94,10 @@ class ReplicaStore {
   // that replica: it is unlisted, and its file stays until its job ends or a new download replaces it.
   bool is_corrupt(const ObjectId& id);
   bool is_unreadable(const ObjectId& id) const;
+  // For a durable replica that has had another I/O error.
+  void mark_unreadable(const ObjectId& id);
+  // Whether the replica is not complete, or its file is known to be gone.
+  bool is_missing(const ObjectId& id) const;
   bool has_quarantined_replicas() const;
   // Rehashes the quarantined replicas, and returns the intact ones. Leaves the damaged ones to the next scan.
   std::vector<StoredReplica> verify_quarantined_replicas();

@@ -155,6 +155,7 @@ struct ReplicaRenamed {
   ObjectId old_id;
   ObjectId id;
   bool succeeded = true;
+  bool must_repeat = false;  // The file is as it was, under `old_id`.
 };
 
 // A complete replica is missing, unreadable, or fails its checksum. The state machine deletes and reports it.
@@ -215,9 +216,7 @@ struct DiskProbed {
 };
 
 // SIGTERM, SIGINT or SIGHUP.
-struct DrainRequested {
-  bool is_hangup = false;  // A terminal that closes sends SIGHUP twice, so it never ends a drain.
-};
+struct DrainRequested {};
 
 // A line of --follow-time-limit.
 struct TimeLimitChanged {

@@ -336,6 +336,15 @@ void ReplicaTable::handle_event(const ReplicaSynced& event) {
 }
 
 void ReplicaTable::handle_event(const ReplicaRenamed& event) {
+  // The pins keep the old job's directory, so the repeats end once a Welcome omits the replica.
+  if (event.must_repeat) {
+    ObjectId latest_id = event.id;
+    while (const RenameReplica* later_rename = find_value(deferred_renames_, latest_id)) latest_id = later_rename->id;
+    if (const Replica* replica = find_value(replicas_, latest_id)) {
+      context_.effects.emplace_back(RenameReplica{event.old_id, event.id, replica->is_cache});
+      return;
+    }
+  }
   unpin_replica(event.old_id);
   unpin_replica(event.id);
   if (Replica* replica = find_value(replicas_, event.id)) replica->is_renaming = false;

@@ -296,8 +296,7 @@ TimeUs Worker::get_drain_start() const {
   return start_us;
 }
 
-void Worker::dispatch_event(DrainRequested event) {
-  if (event.is_hangup && was_drain_signaled_) return;
+void Worker::dispatch_event(DrainRequested /*event*/) {
   if (std::exchange(was_drain_signaled_, true)) return exit_process(1, "a second signal ended the drain");
   const TimeUs timeout_us = context_.config.drain_timeout_us;
   // A drain that lasts until the time limit may be longer than the sender of the signal waits.

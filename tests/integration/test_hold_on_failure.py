@@ -98,6 +98,49 @@ def test_resume_takes_over_the_outputs_where_they_lie(pipeline, cluster, tmp_pat
     pipeline.wait_for_empty_workers()
 
 
+def hold_never_outputs(start_cluster, results):
+    """Returns the pipeline and the corrected job file. No scan of the disks finds the faults that a test plants."""
+    pipeline = Pipeline(start_cluster(scheduler_arguments=["--digest-interval", "1h"]), results)
+    text = JOB.replace("[tasks.align]", '[tasks.align]\nrerun = "never"')
+    pipeline.hold(text=text)
+    return pipeline, pipeline.write_job(text=text)
+
+
+def test_takeover_outlasts_failing_renames(start_cluster, results):
+    pipeline, job = hold_never_outputs(start_cluster, results)
+    cluster = pipeline.cluster
+    # The directory of job 2 cannot be created while a file has its name.
+    blocking_files = [worker.directory / "jobs/2" for worker in cluster.workers.values()]
+    for path in blocking_files:
+        path.touch()
+    runner = cluster.spawn("run", "run", job, "--results", results, "--resume")
+    wait_until(lambda: all("cannot take over a replica" in cluster.read_log(name) for name in cluster.workers))
+    for path in blocking_files:
+        path.unlink()
+    assert runner.wait(TIMEOUT_SECONDS) == 0
+    assert pipeline.count_alignments() == 4
+
+
+def test_takeover_outlasts_failing_syncs(start_cluster, results, tmp_path):
+    pipeline, job = hold_never_outputs(start_cluster, results)
+    cluster = pipeline.cluster
+    contents = {}
+    for worker in cluster.workers.values():
+        for replica in worker.list_replicas(100_000):
+            contents[replica.name.partition(".100000.")[2]] = replica.read_bytes()
+            (tmp_path / "link").symlink_to("/proc/self/mem")  # It can be neither synced nor read.
+            (tmp_path / "link").replace(replica)
+    runner = cluster.spawn("run", "run", job, "--results", results, "--resume")
+    wait_until(lambda: not any((worker.directory / "jobs/1").exists() for worker in cluster.workers.values()))
+    wait_until(lambda: "cannot be recomputed" in str(cluster.get_status(2)["notes"]), "an output is missing")
+    for worker in cluster.workers.values():
+        for replica in [path for path in (worker.directory / "jobs/2").iterdir() if path.is_symlink()]:
+            (tmp_path / "file").write_bytes(contents[replica.name.partition(".100000.")[2]])
+            (tmp_path / "file").replace(replica)
+    assert runner.wait(TIMEOUT_SECONDS) == 0
+    assert pipeline.count_alignments() == 4
+
+
 def test_second_typo_keeps_the_outputs_and_a_later_resume_runs_nothing(pipeline, cluster):
     pipeline.hold()
     pipeline.resume(tool="cksun -", exit_code=1)

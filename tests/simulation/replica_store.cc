@@ -162,7 +162,9 @@ void ReplicaStore::run_effect(const worker::RenameReplica& effect) {
       stored_bytes_ += file.stored_bytes;
       if (file.is_synced) world_.observer->observe_sync(effect.id, file.content);
     }
-    host_.deliver_event(worker::ReplicaRenamed{effect.old_id, effect.id, succeeded});
+    const worker::ReplicaRenamed event{effect.old_id, effect.id, succeeded, disk_.files.contains(effect.old_id)};
+    if (!event.must_repeat) return host_.deliver_event(event);
+    host_.process->schedule_action(kSecond, [this, event] { host_.deliver_event(event); });
   });
 }
 

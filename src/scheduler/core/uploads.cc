@@ -105,7 +105,8 @@ void close_reopened_uploads(State& state, Job& job) {
   std::ranges::copy(job.uploads.unplaced | std::views::values, std::back_inserter(objects));
   for (const ObjectIndex object : objects) {
     const TaskIndex task = job.graph->get_producer(object);
-    if (!was_upload_reopened(job, object) || job.is_kept(task) || job.get_row(task).state != TaskState::kSaving) continue;
+    if (!was_upload_reopened(job, object) || job.is_kept(task) || job.get_row(task).state != TaskState::kSaving)
+      continue;
     cancel_push(state, job, object);
     job.uploads.unplaced.erase({job.get_rank(task), object});
     mark_saved(state, job, task);
@@ -247,7 +248,8 @@ void summarize_uploads(const Job& job, bool is_ending, pb::JobStatus* status) {
   // An unavailable upload is not open, so that its consumers can fail.
   for (const auto& [object, cause] : job.uploads.unavailable) {
     if (!status->upload_error().empty()) return;
-    if (!job.can_recompute(object) && !was_upload_reopened(job, object)) status->set_upload_error("the client " + cause);
+    if (!job.can_recompute(object) && !was_upload_reopened(job, object))
+      status->set_upload_error("the client " + cause);
   }
   if (is_ending && status->upload_error().empty() && count_open_files(job) > 0)
     status->set_upload_error(fmt::format("the job ended before the upload of {} input files", count_open_files(job)));

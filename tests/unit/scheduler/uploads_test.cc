@@ -122,7 +122,8 @@ class ReopenedUploadTest : public UploadsTest {
 
   void expect_failure_after_absence(const std::string& cause) {
     advance_time(32 * options_.missing_input_timeout_us);
-    EXPECT_THAT(get_status().errors(), testing::ElementsAre(testing::HasSubstr("files/reads has replica_count=0" + cause)));
+    EXPECT_THAT(get_status().errors(),
+                testing::ElementsAre(testing::HasSubstr("files/reads has replica_count=0" + cause)));
   }
 
   pb::JobStatus get_status() const { return query_status(1).job_status(); }

@@ -72,6 +72,17 @@ TEST_P(RenameTest, SecondTakeoverFollowsTheFirstRename) {
   EXPECT_THAT(post_event(ReplicaRenamed{kHeldId, kAdoptedId, true}), Contains("RenameReplica 6"));
 }
 
+TEST_P(RenameTest, IsRepeatedForAsLongAsTheReplicaIsKept) {
+  const ReplicaRenamed failure{kHeldId, kAdoptedId, false, /*must_repeat=*/true};
+  ASSERT_EQ(post_event(ReplicaSynced{kHeldId}), Lines{"RenameReplica 5"});
+  EXPECT_EQ(post_event(failure), Lines{"RenameReplica 5"});
+  take_over(2);
+  EXPECT_EQ(post_event(failure), Lines{"RenameReplica 5"});
+  EXPECT_EQ(reconnect().replicas_size(), 1);
+  send_welcome("");
+  EXPECT_THAT(post_event(failure), Contains("DeleteReplicas 4 5 6"));
+}
+
 INSTANTIATE_TEST_SUITE_P(CacheOrDurable, RenameTest, testing::Bool());
 
 }  // namespace
