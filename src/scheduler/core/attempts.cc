@@ -306,6 +306,7 @@ void send_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, u
   assign->set_reserved_disk_bytes(reserved_bytes);
   assign->set_copy_inputs(job.copies_inputs(task));
   assign->set_follows_failure(row.failure_count > 0 || job.tasks[task].has_refused_link);
+  assign->set_is_unrepeatable(!job.can_rerun(task));
   assign->set_priority(job.graph->get_priority());
   // A later attempt reports only synced outputs, so that a failing disk is blamed and a rerun replaces nothing early.
   if (row.attempt_count == 1 && !row.is_skipped() && job.can_rerun(task)) {
