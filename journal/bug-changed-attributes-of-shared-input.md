@@ -8,7 +8,7 @@
 **Cause.** A readable mode counted as harmless, and only leased files had their attributes compared.
 
 **Fix.** The mode, owner and time of every linked file are compared when an attempt starts, puts and ends, and periodically. If several attempts can have made a change, all
-run again, and later readers get private copies. A sole author keeps its change until its outputs are stored. Tasks behind an overlay share no unpacked directory with the others.
+run again, and later readers get private copies. A sole author keeps its change until its outputs are stored. A `rerun = "never"` task gets private copies if the disk has room, and tasks behind an overlay share no unpacked directory with the others.
 
 **Not fixed.** A change that its author undoes between two comparisons. The change time and `IN_ATTRIB` cannot show it, because each link and unlink of another attempt raises both.
 

@@ -41,7 +41,7 @@ class InputStager::Run {
       DiskReservation& reservation, StagedInputs& staged)
       : stager_(stager),
         copies_small_files_(assign.input_contents_size() <= kMaxCopiedInputCount),
-        is_unrepeatable_(false),
+        is_unrepeatable_(assign.is_unrepeatable()),
         working_directory_(sandbox_path + "/work/"),
         claim_disk_(claim_disk),
         reservation_(reservation),
@@ -96,7 +96,8 @@ class InputStager::Run {
   // The task can write to the inode at `path`, so that is the replica's only if the disk has no space for a copy.
   absl::Status stage_writable_file(const std::shared_ptr<SharedFile>& replica, const ObjectContent& content,
                                    const std::string& path, bool is_irreplaceable) {
-    const bool may_use_all_space = is_irreplaceable || is_unrepeatable_;
+    // An attempt that needs the space of its copy runs again.
+    const bool may_use_all_space = is_irreplaceable && !is_unrepeatable_;
     const bool is_private = prefers_private_copy(*replica) || content.size_bytes <= kMaxSmallInputBytes;
     if (is_private && request_copy(*replica, may_use_all_space)) return copy_granted_file(*replica, path);
     HANDOFF_ASSIGN_OR_RETURN(const bool is_linked, link_staged_copy(*replica, content, path, may_use_all_space));

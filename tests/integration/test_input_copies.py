@@ -69,6 +69,23 @@ def test_attributes_of_a_shared_file_are_private(start_worker, run_tasks, tmp_pa
     assert run_tasks(cluster, tasks) == expected
 
 
+@pytest.mark.parametrize(("name", "path"), [("p/x", "in/p/x"), ("p/d", "in/p/d/x")], ids=["file", "directory"])
+def test_write_of_another_task_does_not_repeat_a_never_task(start_worker, run_tasks, tmp_path, name, path):
+    cluster = start_worker("root_without_mounts", "--resource", "main=2")
+    cluster.start_worker(name="spare")  # For the second copy of the output.
+    started, changed, inputs = tmp_path / "started", tmp_path / "changed", [name, "first/x"]
+    register = f"echo >> {started}; {make_wait_command(changed)}; wc -c < {path} > out/x"
+    tasks = [
+        {"name": "p", "command": "mkdir out/d; head -c 2MB /dev/zero | tee out/x > out/d/x", "outputs": ["x", "d"]},
+        make_task("first", "touch out/x", [name]),  # It gets a private copy.
+        make_task("register", register, inputs, rerun="never"),
+        make_task("writer", f"{make_wait_command(started)}; echo >> {path}; touch {changed} out/x", inputs),
+    ]
+    tasks = [task | {"resources": {"main": 1}} for task in tasks]
+    assert run_tasks(cluster, tasks)["register"] == f"{2 * MEGABYTE}\n"
+    assert started.read_text() == "\n"
+
+
 def test_task_that_needs_the_space_of_its_copy_finishes(start_worker, run_tasks):
     cluster = start_worker("root_without_mounts", "--disk-limit", 60 * MEGABYTE)
     consumer = make_task("c", "head -c 30MB /dev/zero > scratch; wc -c < in/p/x > out/x", ["p/x"])
