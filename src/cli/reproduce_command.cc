@@ -55,6 +55,8 @@ std::string format_container_start(const pb::TaskSpec& spec, const pb::AttemptId
   std::vector<std::string> words = worker::list_container_arguments(spec, format_pinned_image(spec.container()));
   const auto command_begin = spec.arguments().begin() + spec.wrapper_length();
   words.insert(words.begin(), spec.arguments().begin(), command_begin);
+  for (const auto& [name, value] : worker::filter_site_binds(spec))
+    words.insert(words.begin(), {"env", fmt::format("{}={}", name, value)});
   pb::TaskSpec inner_spec;
   inner_spec.mutable_arguments()->Assign(command_begin, spec.arguments().end());
   // The shell precedes env(1), because it would drop the variables whose names it cannot export.
@@ -284,10 +286,30 @@ class Reproducer {
     return write_file(directory / "run", format_run_script(spec_, id), kScriptMode);
   }
 
+  // Describes an image or an external input whose version is not that of the failed attempt.
+  std::optional<std::string> find_changed_source() const {
+    if (!report_.has_spec()) return std::nullopt;
+    const pb::TaskSpec& earlier_spec = report_.spec();
+    if (spec_.container().version() != earlier_spec.container().version()) return "the container's image";
+    std::map<std::string, std::string> earlier_versions;
+    for (const pb::ExternalInput& input : earlier_spec.external_inputs())
+      earlier_versions[input.name()] = input.source().version();
+    for (const pb::ExternalInput& input : spec_.external_inputs()) {
+      const auto earlier = earlier_versions.extract(input.name());
+      if (!earlier || earlier.mapped() != input.source().version()) return "input external/" + input.name();
+    }
+    if (earlier_versions.empty()) return std::nullopt;
+    return "input external/" + earlier_versions.begin()->first;
+  }
+
   // Returns ReproducedTask.inputs.
   absl::StatusOr<std::string> compare_inputs() const {
     if (arguments_.failed_job == 0) return "unknown";
     const std::string attempt = fmt::format("attempt {} in job {}", report_.attempt(), arguments_.failed_job);
+    if (const std::optional<std::string> source = find_changed_source()) {
+      print_notice(fmt::format("warning: the inputs differ from those of {}: {} has changed", attempt, *source));
+      return "different";
+    }
     if (report_.input_digest() == 0) {
       print_notice(fmt::format("the report of {} is from an earlier release and has no input checksums", attempt));
       return "unknown";

@@ -138,16 +138,23 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
 
 void AttemptHost::prepare_container(const std::shared_ptr<Sandbox>& sandbox) {
   sandbox->has_constant_path = true;
-  const auto prepare = [this, sandbox](const absl::StatusOr<std::string>& image_path) {
-    if (!image_path.ok()) return fail_container(*sandbox, image_path.status());
-    sandbox->image_path = *image_path;
+  const auto prepare = [this, sandbox](const absl::StatusOr<std::shared_ptr<UnpackedImage>>& image) {
+    if (!image.ok()) return fail_container(*sandbox, image.status());
+    sandbox->unpacked_image = *image;
+    sandbox->image_path = *image ? (*image)->get_path() : sandbox->get_spec().container().location();
     post_after_start([this, sandbox] {
+      if (sandbox->unpacked_image && !sandbox->unpacked_image->check_directories()) {
+        asio::post(loop_.io_context, [this, sandbox] {
+          is_killed(*sandbox) ? fail_container(*sandbox, absl::CancelledError()) : prepare_container(sandbox);
+        });
+        return;
+      }
       const absl::Status status = find_container_program().status();
       status.ok() ? prepare_sandbox(*sandbox) : fail_container(*sandbox, status);
     });
   };
   const pb::VersionedSource& image = sandbox->get_spec().container();
-  if (is_directory_image(image)) return prepare(image.location());
+  if (is_directory_image(image)) return prepare(std::shared_ptr<UnpackedImage>());
   images_.acquire_image(sandbox->id, sandbox->assign->id().job(), image, prepare);
 }
 
@@ -196,6 +203,11 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
 std::optional<pb::AttemptExit> AttemptHost::check_external_versions(const Sandbox& sandbox, std::string_view phase) {
   std::optional<pb::AttemptExit> exit = run_until_killed(
       sandbox, [&] { return check_external_inputs(replicas_.get_storage(), sandbox.get_spec(), phase); });
+  if (!exit && sandbox.unpacked_image && !sandbox.unpacked_image->check_directories()) {
+    exit = make_error_exit(
+        absl::DataLossError(fmt::format("the worker's copy {} of container {} lacks files {}", sandbox.image_path,
+                                        sandbox.get_spec().container().location(), phase)));
+  }
   if (exit && is_killed(sandbox)) exit->set_outcome(pb::OUTCOME_KILLED);
   return exit;
 }
@@ -216,7 +228,8 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
   // A success is checked after its outputs have been read, because one may be a link to an external input.
   if (exit.outcome() == pb::OUTCOME_FAILED) {
     const std::optional<pb::AttemptExit> change = check_external_versions(sandbox, "after the command");
-    if (change && change->outcome() == pb::OUTCOME_SOURCE_CHANGED) exit.MergeFrom(*change);
+    if (change && (change->outcome() == pb::OUTCOME_SOURCE_CHANGED || change->outcome() == pb::OUTCOME_WORKER_ERROR))
+      exit.MergeFrom(*change);
   }
   // A success is checked for disk errors after its outputs have been read.
   if (exit.outcome() != pb::OUTCOME_SUCCEEDED && exit.outcome() != pb::OUTCOME_KILLED && !sandbox.process.is_killed()) {

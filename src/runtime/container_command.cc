@@ -1,5 +1,7 @@
 #include "runtime/container_command.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -7,10 +9,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <map>
 #include <memory>
 
+#include "base/file.h"
 #include "protocol/task_spec.h"
 #include "storage/environment_variables.h"
 
@@ -19,11 +23,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The paths in the container, and the names in the sandbox.
+constexpr std::pair<const char*, const char*> kTemporaryMounts[] = {{"/tmp", kContainerDirectories[1]},
+                                                                    {"/var/tmp", kContainerDirectories[2]}};
+
 // The value of --mount is a row of CSV, so a quoted field may have any character.
 std::string format_mount(const std::string& source, const std::string& target, bool is_read_only = false) {
   const auto escape_quotes = [](const std::string& text) { return absl::StrReplaceAll(text, {{"\"", "\"\""}}); };
-  return fmt::format(R"(--mount=type=bind,"src={}","dst={}"{})", escape_quotes(source), escape_quotes(target),
-                     is_read_only ? ",ro" : "");
+  return fmt::format(R"(--mount=type=bind,"src={}","dst={}"{})", escape_quotes(resolve_parent_components(source)),
+                     escape_quotes(target), is_read_only ? ",ro" : "");
 }
 
 // Returns the worker's paths by those of the container, in which a directory precedes the paths below it.
@@ -41,6 +49,10 @@ bool is_within(const fs::path& path, const fs::path& directory) {
   return std::mismatch(directory.begin(), directory.end(), path.begin(), path.end()).first == directory.end();
 }
 
+bool is_within_any(const fs::path& path, const std::vector<fs::path>& directories) {
+  return std::ranges::any_of(directories, [&](const fs::path& directory) { return is_within(path, directory); });
+}
+
 std::vector<fs::path> list_mount_points() {
   std::vector<fs::path> paths;
   const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"), ::endmntent);
@@ -50,9 +62,28 @@ std::vector<fs::path> list_mount_points() {
   return paths;
 }
 
-// As list_external_paths, with the mounts below them. Apptainer binds those too, but makes only the top read-only.
-std::map<fs::path, std::string> list_read_only_paths(const pb::TaskSpec& spec) {
-  const std::map<fs::path, std::string> external_paths = list_external_paths(spec);
+// Adds the real path of each of `paths`, unless the image has it. Apptainer silently skips a mount whose target is an
+// absolute link in a bind of the site, and that link then leads there.
+void add_real_paths(const std::string& image, std::map<fs::path, std::string>& paths) {
+  // Apptainer lists all targets in one variable, which Linux limits to 128 KiB.
+  constexpr size_t kMaxTargetBytes = 120 << 10;
+  std::map<fs::path, std::string> all_paths = paths;
+  for (const auto& [inner_path, own_path] : paths) {
+    std::error_code error;
+    const fs::path real_path = fs::canonical(own_path, error);
+    if (!error && !fs::exists(fs::symlink_status(image + real_path.native(), error)))
+      all_paths.emplace(real_path, real_path);
+  }
+  size_t target_bytes = 0;
+  for (const auto& [inner_path, own_path] : all_paths) target_bytes += inner_path.native().size() + 1;
+  if (target_bytes <= kMaxTargetBytes) paths = std::move(all_paths);
+}
+
+// As list_external_paths, with their real paths and the mounts below them. Apptainer binds those too, but makes only
+// the top read-only.
+std::map<fs::path, std::string> list_read_only_paths(const pb::TaskSpec& spec, const std::string& image) {
+  std::map<fs::path, std::string> external_paths = list_external_paths(spec);
+  add_real_paths(image, external_paths);
   std::map<fs::path, std::string> paths = external_paths;
   const std::vector<fs::path> mount_points = paths.empty() ? std::vector<fs::path>() : list_mount_points();
   for (const auto& [inner_path, own_path] : external_paths) {
@@ -68,12 +99,49 @@ std::map<fs::path, std::string> list_read_only_paths(const pb::TaskSpec& spec) {
   return paths;
 }
 
+bool is_temporary_mount_point(const fs::path& path) {
+  return std::ranges::any_of(kTemporaryMounts, [&](const auto& mount) { return path == mount.first; });
+}
+
+// Returns the task's TMPDIR if it needs a mount of its own, and otherwise "".
+std::string find_mounted_temporary_path(const pb::TaskSpec& spec) {
+  const std::string path = find_task_variable(spec, "TMPDIR").value_or("");
+  return path.starts_with('/') && !is_temporary_mount_point(normalize_path(path)) ? path : "";
+}
+
+// Splits a value of APPTAINER_BIND into the fields of each SOURCE[:TARGET[:OPTIONS]]. Commas separate the options too.
+std::vector<std::vector<std::string>> parse_binds(const std::string& text) {
+  std::vector<std::vector<std::string>> binds;
+  for (const absl::string_view part : absl::StrSplit(text, ',')) {
+    const std::string word(part);
+    const bool is_option = word == "ro" || word == "rw" || word.starts_with("id=") || word.starts_with("image-src=");
+    if (is_option && !binds.empty() && binds.back().size() > 2) {
+      binds.back().back() += "," + word;
+    } else {
+      binds.push_back(absl::StrSplit(word, ':'));
+    }
+  }
+  return binds;
+}
+
 }  // namespace
+
+absl::Status make_container_directories(const std::string& sandbox_path, const std::string& image_path) {
+  // Some images link /var/tmp to /tmp, so both mounts have one target.
+  std::error_code error;
+  const fs::path target = fs::read_symlink(image_path + "/var/tmp", error);
+  if (!error && normalize_path("/var" / target) == "/tmp") {
+    const std::string path = fmt::format("{}/{}", sandbox_path, kContainerDirectories[2]);
+    if (::symlink(kContainerDirectories[1], path.c_str()) != 0) return make_errno_status(errno, path);
+  }
+  for (const char* name : kContainerDirectories)
+    HANDOFF_RETURN_IF_ERROR(make_private_directories(sandbox_path + "/" + name));
+  return absl::OkStatus();
+}
 
 std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, const std::string& image,
                                                   const std::vector<SandboxMount>& mounts) {
-  const auto [home, temporary] = kContainerDirectories;
-  const std::string temporary_path = fmt::format("../{}", temporary);
+  const char* const home = kContainerDirectories[0];
   // Unlike --containall, these leave /dev/shm its size, and the task's processes in the worker's PID namespace.
   std::vector<std::string> arguments = {kContainerProgram,
                                         "--silent",
@@ -83,22 +151,72 @@ std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, cons
                                         "--no-mount=tmp,cwd,hostfs",
                                         fmt::format("--home=../{0}:{1}/{0}", home, kConstantSandboxPath),
                                         fmt::format("--pwd={}/work", kConstantSandboxPath),
-                                        format_mount("..", kConstantSandboxPath),
-                                        format_mount(temporary_path, "/tmp"),
-                                        format_mount(temporary_path, "/var/tmp")};
+                                        format_mount("..", kConstantSandboxPath)};
+  for (const auto& [inner_path, name] : kTemporaryMounts)
+    arguments.push_back(format_mount(fmt::format("../{}", name), inner_path));
   for (const auto& [source_path, name] : mounts)
     arguments.push_back(format_mount(source_path, fmt::format("{}/{}", kConstantSandboxPath, name)));
-  const std::string own_temporary_path = find_task_variable(spec, "TMPDIR").value_or("");
-  if (own_temporary_path.starts_with('/')) arguments.push_back(format_mount(own_temporary_path, own_temporary_path));
-  for (const auto& [inner_path, own_path] : list_read_only_paths(spec))
+  if (const std::string path = find_mounted_temporary_path(spec); !path.empty())
+    arguments.push_back(format_mount(path, path));
+  for (const auto& [inner_path, own_path] : list_read_only_paths(spec, image))
     arguments.push_back(format_mount(own_path, inner_path, /*is_read_only=*/true));
   if (std::ranges::count(spec.resources(), "gpu", &pb::ResourceCount::name) > 0) arguments.emplace_back("--nv");
-  arguments.push_back(image);
+  arguments.push_back(resolve_parent_components(image));
   return arguments;
 }
 
+std::map<std::string, std::string> filter_site_binds(const pb::TaskSpec& spec) {
+  std::map<std::string, std::string> variables;
+  for (const char* name : {"APPTAINER_BIND", "APPTAINER_BINDPATH", "SINGULARITY_BIND", "SINGULARITY_BINDPATH"}) {
+    const std::string text = get_first_variable({name});
+    if (text.empty()) continue;
+    std::error_code error;
+    std::vector<fs::path> own_targets = {kConstantSandboxPath};
+    std::vector<fs::path> real_external_paths;
+    for (const auto& [inner_path, own_path] : list_external_paths(spec)) {
+      own_targets.push_back(inner_path);
+      if (fs::path path = fs::canonical(own_path, error); !error) real_external_paths.push_back(std::move(path));
+    }
+    std::vector<std::string> kept_binds;
+    for (std::vector<std::string> fields : parse_binds(text)) {
+      const std::string& field = fields.size() > 1 && !fields[1].empty() ? fields[1] : fields[0];
+      const fs::path target = normalize_path(std::string(absl::StripAsciiWhitespace(field)));
+      if (is_temporary_mount_point(target) || is_within_any(target, own_targets)) continue;
+      // Through symbolic links in another bind, this one can still cover an external input.
+      if (is_within_any(fs::canonical(target, error), real_external_paths) && (fields.size() < 3 || fields[2] == "rw"))
+        fields = {fields[0], field, "ro"};
+      kept_binds.push_back(absl::StrJoin(fields, ":"));
+    }
+    if (std::string value = absl::StrJoin(kept_binds, ","); value != text) variables[name] = std::move(value);
+  }
+  return variables;
+}
+
+std::vector<ContainerMount> list_expected_mounts(const pb::TaskSpec& spec, const std::string& sandbox_path) {
+  std::vector<ContainerMount> mounts;
+  for (const auto& [inner_path, name] : kTemporaryMounts) mounts.push_back({inner_path, sandbox_path + "/" + name});
+  // The site may provide this directory.
+  if (const std::string path = find_mounted_temporary_path(spec); !path.empty())
+    mounts.push_back({.inner_path = normalize_path(path)});
+  for (const auto& [inner_path, own_path] : list_external_paths(spec))
+    mounts.push_back({inner_path, own_path, /*is_read_only=*/true});
+  return mounts;
+}
+
+std::string resolve_parent_components(const std::string& path) {
+  if (!path.starts_with('/')) return path;
+  fs::path resolved;
+  for (const fs::path& name : fs::path(path)) {
+    if (std::error_code error; name == ".." && fs::is_symlink(resolved, error)) {
+      if (fs::path target = fs::canonical(resolved, error); !error) resolved = std::move(target);
+    }
+    resolved = normalize_path(resolved / name);
+  }
+  return resolved;
+}
+
 std::string get_external_path(const pb::TaskSpec& spec, const pb::ExternalInput& input) {
-  return spec.has_container() ? normalize_path(input.source().location()).native() : input.source().location();
+  return spec.has_container() ? resolve_parent_components(input.source().location()) : input.source().location();
 }
 
 std::optional<std::string> find_task_variable(const pb::TaskSpec& spec, std::string_view name) {
@@ -131,10 +249,9 @@ absl::StatusOr<std::string> resolve_container_path(const pb::TaskSpec& spec, con
     for (const auto& [mount_point, own_path] : external_paths) {
       if (is_within(inner_path, mount_point)) return own_path + inner_path.native().substr(mount_point.native().size());
     }
-    for (const std::string directory : {"/tmp", "/var/tmp"}) {
-      if (is_within(inner_path, directory))
-        return fmt::format("{}/{}{}", sandbox_path, kContainerDirectories[1],
-                           inner_path.native().substr(directory.size()));
+    for (const auto& [mount_point, name] : kTemporaryMounts) {
+      if (is_within(inner_path, mount_point))
+        return fmt::format("{}/{}{}", sandbox_path, name, inner_path.native().substr(std::strlen(mount_point)));
     }
     return "";
   };
@@ -144,7 +261,8 @@ absl::StatusOr<std::string> resolve_container_path(const pb::TaskSpec& spec, con
   for (int link_count = 0; !pending_names.empty();) {
     inner_path = normalize_path(inner_path / pending_names.front());
     pending_names.erase(pending_names.begin());
-    if (external_paths.contains(inner_path)) continue;  // A mount has followed a link at its source.
+    // A mount has followed a link at its source.
+    if (external_paths.contains(inner_path) || is_temporary_mount_point(inner_path)) continue;
     std::error_code error;
     const fs::path target = fs::read_symlink(convert_path(inner_path), error);
     if (error) continue;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,8 +13,11 @@
 namespace handoff::worker {
 
 inline constexpr char kContainerProgram[] = "apptainer";
-// The directories beside work/ that must exist. The container has them as $HOME, and as /tmp and /var/tmp.
-inline constexpr std::array kContainerDirectories = {"home", "container-tmp"};
+// The directories beside work/ that must exist. The container has them as $HOME, /tmp and /var/tmp.
+inline constexpr std::array kContainerDirectories = {"home", "container-tmp", "container-var-tmp"};
+
+// Creates kContainerDirectories in `sandbox_path`, for a container whose root is the directory `image_path`.
+absl::Status make_container_directories(const std::string& sandbox_path, const std::string& image_path);
 
 // A file of the machine that the container gets at kConstantSandboxPath/`name`.
 struct SandboxMount {
@@ -25,6 +29,23 @@ struct SandboxMount {
 // has at kConstantSandboxPath. `image` is anything that `apptainer exec` takes.
 std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, const std::string& image,
                                                   const std::vector<SandboxMount>& mounts = {});
+
+// Apptainer prefers a bind of APPTAINER_BIND to a mount of list_container_arguments. Returns new values for those of
+// this process's variables whose binds would replace such a mount, or a part of an external input.
+std::map<std::string, std::string> filter_site_binds(const pb::TaskSpec& spec);
+
+// A mount that the reaper verifies, because a wrapper or the site's configuration can still replace it.
+struct ContainerMount {
+  std::string inner_path;
+  std::string own_path;  // Empty: any file.
+  bool is_read_only = false;
+};
+
+std::vector<ContainerMount> list_expected_mounts(const pb::TaskSpec& spec, const std::string& sandbox_path);
+
+// Returns a path without ".." for the same file as the absolute `path`. Apptainer removes ".." lexically, which leads
+// to another file after a symbolic link. Resolves only those links.
+std::string resolve_parent_components(const std::string& path);
 
 // Returns the path at which the task finds `input`, for which has_link holds. In a container it has no "..", because
 // the directory before that is not mounted.

@@ -4,6 +4,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "base/cancellation.h"
 #include "base/file.h"
 #include "base/shortage.h"
@@ -72,16 +74,50 @@ absl::Status check_file_version(const pb::VersionedSource& image) {
   return absl::FailedPreconditionError(fmt::format("it has changed since the submit, to version={}", version));
 }
 
+// SIF stores its numbers in little-endian order, like the machines that handoff supports.
+template <typename Number>
+Number load_number(const std::string& bytes, size_t offset) {
+  Number number = 0;
+  std::memcpy(&number, bytes.data() + offset, sizeof(number));
+  return number;
+}
+
+// `apptainer build` would omit an overlay partition, which `apptainer exec` mounts. `header` starts the SIF file.
+absl::Status check_no_overlay_partition(int descriptor, const std::string& header) {
+  constexpr size_t kEntryCountOffset = 88;
+  constexpr size_t kTableOffsetOffset = 96;
+  constexpr size_t kEntryBytes = 585;
+  constexpr size_t kIsUsedOffset = 4;
+  constexpr size_t kPartitionTypeOffset = 205;
+  constexpr uint32_t kPartitionDataType = 0x4004;
+  constexpr uint32_t kOverlayPartitionType = 4;
+  constexpr uint64_t kMaxEntryCount = 4096;  // Apptainer creates 48.
+  std::string table(std::min(load_number<uint64_t>(header, kEntryCountOffset), kMaxEntryCount) * kEntryBytes, '\0');
+  HANDOFF_RETURN_IF_ERROR(read_all_at(descriptor, table, load_number<uint64_t>(header, kTableOffsetOffset)).status());
+  for (size_t offset = 0; offset < table.size(); offset += kEntryBytes) {
+    if (load_number<uint32_t>(table, offset) == kPartitionDataType && table[offset + kIsUsedOffset] != 0 &&
+        load_number<uint32_t>(table, offset + kPartitionTypeOffset) == kOverlayPartitionType) {
+      return absl::InvalidArgumentError(
+          "it has an overlay partition, which `apptainer build` cannot unpack; build an image that includes those "
+          "files, or start this one with \"wrapper\"");
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status convert_file(ProcessLauncher& launcher, const pb::VersionedSource& image,
                           const std::string& scratch_path) {
   HANDOFF_RETURN_IF_ERROR(check_file_version(image));
   // Apptainer would take any other file for a definition, and execute it.
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(image.location(), O_RDONLY));
-  std::string header(64, '\0');
+  std::string header(128, '\0');
   HANDOFF_RETURN_IF_ERROR(read_all(file.get(), header).status());
-  if (header.find("SIF_MAGIC") == std::string::npos && !header.starts_with("hsqs"))
+  const bool is_sif = header.substr(0, 64).find("SIF_MAGIC") != std::string::npos;
+  if (is_sif) HANDOFF_RETURN_IF_ERROR(check_no_overlay_partition(file.get(), header));
+  if (!is_sif && !header.starts_with("hsqs"))
     return absl::InvalidArgumentError("the file is neither a SIF nor a SquashFS image");
-  HANDOFF_RETURN_IF_ERROR(run_build(launcher, image.location(), /*uses_tls=*/true, scratch_path));
+  HANDOFF_RETURN_IF_ERROR(
+      run_build(launcher, resolve_parent_components(image.location()), /*uses_tls=*/true, scratch_path));
   return check_file_version(image);
 }
 

@@ -38,6 +38,10 @@ void ImageCache::acquire_image(SandboxId sandbox, JobId job, const pb::Versioned
   Entry& entry = entries_[key];
   entry.holders[sandbox] = std::move(on_done);
   if (entry.is_building) return;
+  if (entry.size_bytes.ok() && entry.image->is_damaged()) {
+    log_warning("files of container {} have been deleted from {}", image.location(), entry.image->get_path());
+    remove_directory(entry);
+  }
   if (entry.size_bytes.ok() || (entry.failed_job == job && get_time_us() < entry.failed_until_us))
     return notify_holders(entry);
   start_build(key, job, image);
@@ -46,15 +50,22 @@ void ImageCache::acquire_image(SandboxId sandbox, JobId job, const pb::Versioned
 void ImageCache::start_build(const std::string& key, JobId job, const pb::VersionedSource& image) {
   Entry& entry = entries_.at(key);
   // The name is new, because an earlier directory of this image may still be being deleted.
-  entry.path = fmt::format("{}/{}{}", directory_, kNamePrefix, generate_random_hex(8));
+  entry.image =
+      std::make_shared<UnpackedImage>(fmt::format("{}/{}{}", directory_, kNamePrefix, generate_random_hex(8)));
   entry.is_building = true;
   entry.build_deadline_us = get_time_us() + kBuildTimeoutUs;
   const auto size_bytes = std::make_shared<absl::StatusOr<uint64_t>>(absl::CancelledError());
   entry.build = threads_.start_operation(
-      [this, image, size_bytes, path = entry.path] {
+      [this, image, size_bytes, unpacked = entry.image] {
+        const std::string& path = unpacked->get_path();
         log_info("unpacking container {}", describe_image(image));
         const TimeUs started_at_us = get_time_us();
         *size_bytes = build_image_directory(launcher_, free_space_, image, path + ".partial", path);
+        if (const absl::Status status = size_bytes->ok() ? unpacked->read_directories() : absl::OkStatus();
+            !status.ok()) {
+          *size_bytes = status;
+          remove_recursively(path).IgnoreError();
+        }
         if (size_bytes->ok()) {
           log_info("container {} has {} and took {}", image.location(), format_size(**size_bytes),
                    format_duration(get_time_us() - started_at_us));
@@ -80,11 +91,17 @@ void ImageCache::finish_build(const std::string& key, JobId job, const absl::Sta
   notify_holders(entry);
 }
 
+void ImageCache::remove_directory(Entry& entry) {
+  total_bytes_ -= entry.size_bytes.value_or(0);
+  entry.size_bytes = absl::CancelledError();
+  loop_.retry_until_success([path = entry.image->get_path()] { return remove_recursively(path); });
+}
+
 void ImageCache::notify_holders(Entry& entry) {
-  absl::StatusOr<std::string> path = entry.path;
-  if (!entry.size_bytes.ok()) path = entry.size_bytes.status();
+  absl::StatusOr<std::shared_ptr<UnpackedImage>> image = entry.image;
+  if (!entry.size_bytes.ok()) image = entry.size_bytes.status();
   for (auto& [sandbox, on_done] : entry.holders) {
-    if (on_done) std::exchange(on_done, nullptr)(path);
+    if (on_done) std::exchange(on_done, nullptr)(image);
   }
 }
 
@@ -115,13 +132,12 @@ void ImageCache::remove_surplus_images(uint64_t free_bytes) {
   std::ranges::sort(idle_keys);
   uint64_t idle_bytes = 0;
   for (const auto& [released_at_us, key] : idle_keys) {
-    const Entry& entry = entries_.at(key);
+    Entry& entry = entries_.at(key);
     if (entry.size_bytes.ok() && total_bytes_ <= free_bytes && now_us - released_at_us < kMaxIdleUs) {
       idle_bytes += *entry.size_bytes;
       continue;
     }
-    total_bytes_ -= entry.size_bytes.value_or(0);
-    loop_.retry_until_success([path = entry.path] { return remove_recursively(path); });
+    remove_directory(entry);
     entries_.erase(key);
   }
   idle_bytes_ = idle_bytes;

@@ -5,11 +5,13 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "runtime/event_loop.h"
 #include "runtime/process_launcher.h"
 #include "runtime/storage_threads.h"
+#include "runtime/unpacked_image.h"
 #include "store/free_space.h"
 
 namespace handoff::worker {
@@ -18,15 +20,16 @@ namespace handoff::worker {
 // thread, except for the sizes.
 class ImageCache {
  public:
-  // Gets the image's directory, or an error as from build_image_directory.
-  using Callback = std::function<void(const absl::StatusOr<std::string>& path)>;
+  // Gets the image, or an error as from build_image_directory.
+  using Callback = std::function<void(const absl::StatusOr<std::shared_ptr<UnpackedImage>>& image)>;
 
   // Deletes the images of earlier workers, which were never synced.
   ImageCache(EventLoop& loop, ProcessLauncher& launcher, FreeSpace& free_space,
              const std::filesystem::path& worker_directory);
 
   // Holds `image` for the attempt until release_image, and calls `on_done` once, possibly before it returns. After a
-  // failure that the image has caused, the later attempts of `job` get the same error for a minute.
+  // failure that the image has caused, the later attempts of `job` get the same error for a minute. An image
+  // that is_damaged is built again.
   void acquire_image(SandboxId sandbox, JobId job, const pb::VersionedSource& image, Callback on_done);
   // If the attempt still waits for its image, it gets kCancelled.
   void cancel_request(SandboxId sandbox);
@@ -41,7 +44,7 @@ class ImageCache {
 
  private:
   struct Entry {
-    std::string path;
+    std::shared_ptr<UnpackedImage> image;
     bool is_building = false;
     std::stop_source build;
     TimeUs build_deadline_us = 0;
@@ -54,6 +57,7 @@ class ImageCache {
 
   void start_build(const std::string& key, JobId job, const pb::VersionedSource& image);
   void finish_build(const std::string& key, JobId job, const absl::StatusOr<uint64_t>& size_bytes);
+  void remove_directory(Entry& entry);
   static void notify_holders(Entry& entry);
 
   EventLoop& loop_;

@@ -16,6 +16,7 @@
 #include "runtime/process_launcher.h"
 #include "runtime/put_source.h"
 #include "runtime/sandbox_pool.h"
+#include "runtime/unpacked_image.h"
 #include "worker/effects.h"
 
 namespace handoff::worker {
@@ -60,6 +61,7 @@ struct Sandbox {
   std::string short_temporary_directory;          // See TemporaryDirectories.
   std::string program_directory;                  // Likewise: a path of DIRECTORY/bin that PATH can hold.
   std::string image_path;                         // The directory that is the root of the task's container.
+  std::shared_ptr<UnpackedImage> unpacked_image;  // Null unless the worker has created that directory.
   bool has_constant_path = false;                 // The task sees `path` at kConstantSandboxPath.
   std::unique_ptr<TaskNamespace> task_namespace;  // Null: the command starts in the worker's namespaces.
   bool may_reuse_directory = false;

@@ -124,7 +124,8 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
     if (!spec.has_wrapper()) command.program_paths = {find_container_program().value_or(kContainerProgram)};
     command.working_directory = sandbox.get_working_directory();
     // The task's variables describe the container, so only the reaper sets them.
-    environment = {{"PWD", command.working_directory}};
+    environment = filter_site_binds(spec);
+    environment["PWD"] = command.working_directory;
   }
   command.arguments.push_back(nullptr);
   for (const auto& [name, assignment] : inherited_assignments_) {

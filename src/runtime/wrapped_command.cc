@@ -76,14 +76,26 @@ std::string format_request(const Sandbox& sandbox, const std::map<std::string, s
   const pb::TaskSpec& spec = sandbox.get_spec();
   if (!is_restored_variable(spec, "PATH") && spec.has_container())
     strings[reaper::kSearchPathPrefix] = sandbox.program_directory + ":";
+  std::vector<reaper::ExpectedMount> mounts;
+  if (spec.has_container()) {
+    for (const ContainerMount& mount : list_expected_mounts(spec, sandbox.path)) {
+      // Apptainer reports a source that is missing.
+      struct stat status {};
+      ::stat(mount.own_path.c_str(), &status);
+      mounts.push_back({status.st_dev, status.st_ino, mount.is_read_only});
+      strings.push_back(mount.inner_path);
+    }
+  }
+  const size_t first_variable_index = strings.size();
   for (const auto& [name, value] : variables) {
     if (is_restored_variable(spec, name)) strings.push_back(name + "=" + value);
   }
   const reaper::RequestHeader header{get_background_policy(sandbox.get_spec()),
-                                     static_cast<uint32_t>(strings.size() - reaper::kRequestStringCount),
-                                     static_cast<uint32_t>(arguments.size())};
+                                     static_cast<uint32_t>(strings.size() - first_variable_index),
+                                     static_cast<uint32_t>(arguments.size()), static_cast<uint32_t>(mounts.size())};
   strings.insert(strings.end(), arguments.begin(), arguments.end());
   std::string request(reinterpret_cast<const char*>(&header), sizeof(header));
+  request.append(reinterpret_cast<const char*>(mounts.data()), std::span(mounts).size_bytes());
   for (const std::string& text : strings) request.append(text).push_back('\0');
   return request;
 }
@@ -117,6 +129,8 @@ absl::Status install_reaper(const Sandbox& sandbox, const DiskClaim& claim_disk)
   for (const auto* strings : {&spec.arguments(), &spec.environment()}) {
     for (const std::string& text : *strings) size_bytes += text.size() + 1;
   }
+  for (const pb::ExternalInput& input : spec.external_inputs())
+    size_bytes += sizeof(reaper::ExpectedMount) + input.source().location().size() + 1;
   HANDOFF_RETURN_IF_ERROR(claim_disk(size_bytes));
   HANDOFF_RETURN_IF_ERROR(create_file(get_path(sandbox, reaper::kProgramPath), program, 0755));
   const std::string report_path = get_path(sandbox, reaper::kReportPath);
@@ -146,6 +160,13 @@ std::optional<TaskError> WrappedCommand::apply_report(ProcessExit& exit) {
   if (!report_fifo_.is_open() || exit.setup_error != 0 || exit.exec_error != 0) return std::nullopt;
   reaper::Report report;
   const bool has_started = ::read(report_fifo_.get(), &report, sizeof(report)) == sizeof(report);
+  if (has_started && report.unexpected_mount_point.size > 0) {
+    return TaskError{
+        pb::OUTCOME_CONTAINER_UNAVAILABLE,
+        fmt::format("the container has a mount at {} that is not the task's own or not read-only; remove that "
+                    "target from APPTAINER_BIND and APPTAINER_MOUNT, also in \"wrapper\"",
+                    report.unexpected_mount_point.get_view().substr(0, sizeof(report.unexpected_mount_point.bytes)))};
+  }
   if (!has_started || !report.is_final) {
     if (exit.signal_number != 0 || exit.exit_code == reaper::get_shell_exit_code(SIGKILL)) return std::nullopt;
     return make_missing_report_error(sandbox_.get_spec(), has_started, exit);

@@ -102,6 +102,23 @@ def test_inputs_that_differ_from_those_of_the_attempt_are_reported(cluster, dire
     assert json.loads(process.stdout)["inputs"] == "different" and "warning: the inputs differ" in process.stderr
 
 
+@pytest.mark.parametrize("changed_path", ["ref.fa", "image/bin/sh"])
+def test_changed_external_input_or_image_is_reported(cluster, tmp_path, changed_path):
+    (tmp_path / "image/bin").mkdir(parents=True)
+    for path in ("ref.fa", "image/bin/sh"):
+        (tmp_path / path).touch()
+    job = tmp_path / "job.toml"
+    job.write_text("""
+        external.ref = "ref.fa"
+        tasks.t = { inputs = ["external/ref"], container = "image", wrapper = "false", command = "true", retries = 0 }
+    """)
+    cluster.run("run", job, exit_code=1)
+    arguments = ("reproduce", job, "t", "--compare", 1, "--directory")
+    assert cluster.get_json(*arguments, tmp_path / "before")["inputs"] == "identical"
+    (tmp_path / changed_path).write_text("changed")
+    assert cluster.get_json(*arguments, tmp_path / "after")["inputs"] == "different"
+
+
 def test_failed_ancestor_leaves_no_script_and_the_command_can_be_repeated(cluster, directory, tmp_path):
     producers = [{"name": name, "command": f"cp {tmp_path}/{name} out/x", "outputs": ["x"]} for name in "ab"]
     job = cluster.write_job([*producers, {"name": "t", "command": "cat in/*/x", "inputs": ["a/x", "b/x"]}])

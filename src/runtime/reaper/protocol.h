@@ -12,12 +12,20 @@ inline constexpr std::string_view kRequestPath = ".handoff/command";
 // A FIFO, which can be written on a read-only mount and on a full disk. It holds the latest Report.
 inline constexpr std::string_view kReportPath = ".handoff/report";
 
-// The request file starts with this header. Null-terminated strings follow: one for each RequestString, the variables
-// to restore as NAME=VALUE, and the command's arguments.
+// The request file starts with this header and its ExpectedMounts. Null-terminated strings follow: one for each
+// RequestString, the path of each mount, the variables to restore as NAME=VALUE, and the command's arguments.
 struct RequestHeader {
   BackgroundPolicy policy;
   uint32_t variable_count = 0;
   uint32_t argument_count = 0;
+  uint32_t mount_count = 0;
+};
+
+// What a container must have at one of its mount points.
+struct ExpectedMount {
+  uint64_t device = 0;  // 0: any file.
+  uint64_t inode = 0;
+  bool is_read_only = false;  // Also applies to the mounts below it that have no ExpectedMount.
 };
 
 enum RequestString : uint8_t {
@@ -62,6 +70,7 @@ struct Report {
   int own_exit_code = 0;  // That of the reaper program, which a wrapper usually passes on.
   MountView mount_view;
   Verdict verdict;
+  FixedString<1000> unexpected_mount_point;  // If it is set, the command has not run, and the report is not final.
 };
 
 // Returns the parts of the option that makes Java use `directory` for temporary files. The JVM splits JAVA_TOOL_OPTIONS

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "runtime/reaper/program/environment.h"
+#include "runtime/reaper/program/mount_check.h"
 #include "runtime/reaper/program/runtime.h"
 #include "runtime/reaper/protocol.h"
 
@@ -26,6 +27,8 @@ constexpr uint64_t kAwaitedSignals = kTerminationSignals | get_signal_bit(SIGQUI
 struct Request {
   BackgroundPolicy policy;
   const char** strings = nullptr;  // By RequestString.
+  std::span<const ExpectedMount> mounts;
+  const char** mount_paths = nullptr;
   std::span<const char* const> variables;
   const char** arguments = nullptr;  // Null-terminated. The element before them may be overwritten.
 };
@@ -39,18 +42,25 @@ Request read_request(const char* path, const char* const* further_arguments) {
   const long result = call_kernel(SYS_pread64, file.get_descriptor(), bytes, size_bytes, 0);
   if (result != size_bytes) exit_with_error(join_text({"read ", path}), result < 0 ? result : -EIO);
   const auto& header = *reinterpret_cast<const RequestHeader*>(bytes);
-  const size_t count = kRequestStringCount + header.variable_count + header.argument_count;
+  const std::span mounts(reinterpret_cast<const ExpectedMount*>(bytes + sizeof(header)), header.mount_count);
+  const size_t count = kRequestStringCount + mounts.size() + header.variable_count + header.argument_count;
   size_t further_count = 0;
   while (further_arguments[further_count] != nullptr) ++further_count;
   auto** const strings = static_cast<const char**>(allocate_bytes((count + further_count + 1) * sizeof(const char*)));
-  const char* next = bytes + sizeof(header);
+  const char* next = bytes + sizeof(header) + mounts.size_bytes();
   for (size_t index = 0; index < count; ++index) {
     strings[index] = next;
     next += std::string_view(next).size() + 1;
   }
   for (size_t index = 0; index < further_count; ++index) strings[count + index] = further_arguments[index];
-  const char** const variables = strings + kRequestStringCount;
-  return {header.policy, strings, {variables, header.variable_count}, variables + header.variable_count};
+  const char** const mount_paths = strings + kRequestStringCount;
+  const char** const variables = mount_paths + mounts.size();
+  return {header.policy,
+          strings,
+          mounts,
+          mount_paths,
+          {variables, header.variable_count},
+          variables + header.variable_count};
 }
 
 // The worker passes the program's path as an absolute one only where no container can move the working directory.
@@ -218,6 +228,11 @@ void run_reaper(const char* const* arguments, const char* const* variables) {
   write_report(fifo, report);
 
   const Request request = read_request(join_text({directory, "/", kRequestPath}), arguments + 1);
+  if (const char* const path = find_unexpected_mount(request.mounts, request.mount_paths)) {
+    report.unexpected_mount_point.append_text(path);
+    write_report(fifo, report);
+    exit_process(1);
+  }
   const Environment environment(variables, request.variables,
                                 std::span<const char* const, kRequestStringCount>(request.strings, kRequestStringCount),
                                 directory);
