@@ -2,9 +2,11 @@
 
 #include <ctime>
 
+#include "base/checksum.h"
 #include "simulation/journal_reader.h"
 #include "simulation/policies.h"
 #include "simulation/protection_mode.h"
+#include "simulation/restore_checks.h"
 
 namespace handoff::simulation {
 namespace {
@@ -320,6 +322,7 @@ void SchedulerHost::end_turn() {
   }
   turn_.time = world_.get_time();
   pending_turns_.push_back({std::move(effects), std::exchange(turn_, {})});
+  check_restore();
   sync_journal();
   release_turns();
 }
@@ -330,6 +333,21 @@ void SchedulerHost::start_background_work(BackgroundWork work) {
                               cpu_time_.background_seconds += measure_cpu_time(work.run);
                               if (work.complete) handle_event(work.complete);
                             });
+}
+
+// A hash selects the turns, because a random number would change the history of every seed.
+void SchedulerHost::check_restore() const {
+  constexpr uint64_t kCheckPeriod = 64;
+  const std::string& last_batch = pending_turns_.back().effects.journal_batch;
+  if (scenario_.invariant_check_period == 0 || last_batch.empty() || hash_bytes(last_batch).low % kCheckPeriod != 0)
+    return;
+  std::vector<std::string_view> batches = {snapshot_};
+  batches.insert(batches.end(), records_.begin(), records_.end());
+  for (const PendingTurn& pending : pending_turns_) {
+    if (pending.effects.journal_position > snapshot_position_ + records_.size())
+      batches.emplace_back(pending.effects.journal_batch);
+  }
+  check_restored_state(scheduler_->take_snapshot()(), batches, graphs_);
 }
 
 void SchedulerHost::start_snapshot() {

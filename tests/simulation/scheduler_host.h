@@ -93,6 +93,7 @@ class SchedulerHost {
   void forget_ignored_frames(const Effects& effects);
   void end_turn();
   void start_background_work(BackgroundWork work);
+  void check_restore() const;
   void start_snapshot();
   void sync_journal();
   void make_turn_durable(PendingTurn& pending);
