@@ -45,6 +45,7 @@ def find_failure(copy: Path, seed_count: int, process_count: int) -> str | None:
         "--hold",
         "--minimal-disks",
         "--exports",
+        "--exports --hold",
         "--optional-outputs",
         "--speculate --policy=hostile",
         "--slow-restarts",

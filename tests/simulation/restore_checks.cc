@@ -30,7 +30,7 @@ void check_restore(std::string_view source, const std::string& live_snapshot,
   State state;
   absl::Status status;
   for (const std::string_view batch : batches) status.Update(replay_records(state, batch));
-  if (status.ok()) status = restore_jobs(state, [&](const std::string& token) { return graphs.at(token); });
+  if (status.ok()) status = load_jobs(state, [&](const std::string& token) { return graphs.at(token); });
   SIMULATION_EXPECT(status.ok(), "the restore from {} fails: {}", source, status.ToString());
   const std::string snapshot = copy_snapshot(state)();
   SIMULATION_EXPECT(snapshot == live_snapshot, "the state from {} differs from the live one: {}", source,

@@ -41,6 +41,7 @@ void derive_upload_rows(Job& job) {
     job.journaled.tasks[task] = {.attempt_count = 1,
                                  .committed_attempt = 1,
                                  .state = job.has_kept_exports(task) ? TaskState::kDone : TaskState::kSaving};
+    if (!job.is_live()) continue;
     for (const ObjectIndex output : job.get_outputs(task)) {
       if (job.graph->get_consumers(output).empty()) continue;
       const ObjectContent content = job.graph->get_upload_content(output);
@@ -288,7 +289,7 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
   return job->get_id();
 }
 
-absl::Status restore_jobs(State& state, const GraphLoader& load_graph) {
+absl::Status load_jobs(State& state, const GraphLoader& load_graph) {
   for (auto& [id, job] : state.jobs) {
     const JournaledJob& journaled = job->journaled;
     if (!job->is_live() && journaled.tasks.empty()) continue;
@@ -299,9 +300,19 @@ absl::Status restore_jobs(State& state, const GraphLoader& load_graph) {
       return absl::DataLossError(fmt::format("the stored graph of job {} has task_count={}, and the journal has {}", id,
                                              job->graph->get_task_count(), journaled.tasks.size()));
     }
-    if (!job->is_live()) continue;
-    job->plan = loaded.plan;
-    derive_job(*job);
+    if (job->is_live()) {
+      job->plan = loaded.plan;
+      derive_job(*job);
+    } else {
+      derive_upload_rows(*job);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status restore_jobs(State& state, const GraphLoader& load_graph) {
+  HANDOFF_RETURN_IF_ERROR(load_jobs(state, load_graph));
+  for (Job* job : state.list_live_jobs()) {
     activate_job(state, *job);
     if (job->totals.has_attached_client()) await_attached_client(state, *job);
   }

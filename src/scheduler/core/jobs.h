@@ -17,7 +17,9 @@ std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph, absl::Fu
 void release_object_pages(State& state);
 // Returns the id of the job with `token`, which is new unless the submit is a repeat. That job may be removed.
 absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job);
-// After the replay: derives the tables of the journaled jobs.
+// After the replay: derives the tables of the journaled jobs, and writes no record.
+absl::Status load_jobs(State& state, const GraphLoader& load_graph);
+// Calls load_jobs, and continues the live jobs.
 absl::Status restore_jobs(State& state, const GraphLoader& load_graph);
 
 // Returns the counts and totals of a job, without notes.
