@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/file.h"
+#include "base/sleep.h"
 #include "cli/printer.h"
 #include "cli/resume_planning.h"
 #include "client/collector.h"
@@ -187,9 +188,25 @@ absl::StatusOr<bool> wait_for_stopped_job(const CommonArguments& common, const p
   return true;
 }
 
+// A restarted scheduler creates no job until its workers have reported. A new epoch would supersede such a job.
+absl::Status wait_for_pending_submits(const CommonArguments& common, const std::string& results_url) {
+  constexpr TimeUs kPollIntervalUs = 200 * kMillisecond;
+  HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+  pb::ClientRequest request;
+  request.mutable_jobs();
+  for (bool is_first = true;; is_first = false) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client->call_until_answered(request));
+    if (std::ranges::count(reply.pending_results_urls(), results_url) == 0) return absl::OkStatus();
+    if (is_first) print_notice(fmt::format("another command is submitting a job for {}; waiting for it", results_url));
+    sleep_unless_stopped({}, kPollIntervalUs);
+  }
+}
+
 // Obtains an epoch of the results URL, or attaches to its job. Returns false if it must be called again.
 absl::StatusOr<bool> prepare_url(const CommonArguments& common, const JobArguments& arguments, PreparedJob& prepared) {
   const CompiledJob& job = prepared.resumed.job;
+  if (arguments.local_worker_count == 0)
+    HANDOFF_RETURN_IF_ERROR(wait_for_pending_submits(common, arguments.results_directory));
   HANDOFF_ASSIGN_OR_RETURN(prepared.url_store, UrlStore::open(arguments.results_directory));
   prepared.store = prepared.url_store;
   UrlStore& store = *prepared.url_store;

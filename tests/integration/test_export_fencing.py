@@ -65,3 +65,28 @@ def test_abandoned_request_resets_its_connection(cluster):
             with pytest.raises(ConnectionResetError):
                 while connection.recv(1 << 16):
                     pass
+
+
+def test_submit_waits_for_one_that_a_restarted_scheduler_has_not_answered(start_cluster, results):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "120s"])
+    [(name, worker)] = cluster.workers.items()
+    worker.wait_for_saved_identity()
+    cluster.kill_scheduler()
+    worker.kill()
+    cluster.start_scheduler("--lease", "120s")
+    # Because of this file, the second command is refused before it creates an epoch, even if it comes too early.
+    (results / "t").mkdir(parents=True)
+    (results / "t/x").write_text("earlier")
+    arguments = ["run", cluster.write_job([make_task("t", "echo new > out/x")]), "--results", f"file://{results}"]
+    first = cluster.spawn("first", *arguments, "--resume")
+    clients = [cluster.spawn("second", *arguments)]
+
+    def is_second_waiting():
+        if clients[-1].poll() is not None:
+            clients.append(cluster.spawn("second", *arguments))
+        return "waiting for it" in cluster.read_log("second")
+
+    wait_until(is_second_waiting)
+    cluster.start_worker(name=name)
+    assert (first.wait(TIMEOUT_SECONDS), clients[-1].wait(TIMEOUT_SECONDS)) == (0, 2)
+    assert read_tree(results) == {"t/x": "new\n"}

@@ -138,6 +138,10 @@ void RequestHandler::handle_request(ConnectionId connection, const pb::ClientReq
     pools_.handle_request(connection, request.pool(), &reply);
   } else {
     answer_query(core_, request, &reply);
+    for (const PendingSubmit& submit : pending_submits_) {
+      if (request.has_jobs() && submit.job->exports_results())
+        reply.add_pending_results_urls(submit.job->graph->get_results_url());
+    }
   }
   pools_.add_notes(&reply);
   core_.send_reply(connection, reply);

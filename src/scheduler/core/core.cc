@@ -229,6 +229,7 @@ absl::StatusOr<JobId> Core::submit_job(const std::string& token, std::shared_ptr
   HANDOFF_CHECK(can_submit_job(token, *job), "awaited_worker_count={}", state_.awaited_worker_count);
   update_pool(state_);
   HANDOFF_ASSIGN_OR_RETURN(const JobId id, accept_job(state_, token, std::move(job)));
+  if (const Job* live_job = state_.find_live_job(id)) fail_lower_epochs(state_, *live_job);
   if (const Job* live_job = state_.find_live_job(id)) expected_environments_.add_job(*live_job);
   return id;
 }

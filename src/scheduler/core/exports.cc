@@ -178,6 +178,22 @@ void fail_superseded_job(State& state, Job& job, const std::string& message) {
   fail_job(state, job);
 }
 
+void fail_lower_epochs(State& state, const Job& job) {
+  if (!job.exports_results()) return;
+  std::vector<JobId> ids;
+  uint64_t highest_epoch = 0;
+  for (const auto& [id, other] : state.jobs) {
+    if (!other->is_live() || other->graph->get_results_url() != job.graph->get_results_url()) continue;
+    ids.push_back(id);
+    highest_epoch = std::max(highest_epoch, other->graph->get_results_epoch());
+  }
+  for (const JobId id : ids) {
+    Job* const other = state.find_live_job(id);
+    if (other != nullptr && other->graph->get_results_epoch() < highest_epoch)
+      fail_superseded_job(state, *other, fmt::format("its job has epoch={}", highest_epoch));
+  }
+}
+
 bool has_exportable_receipt(const Job& job) {
   const auto export_write = job.storage.writes.lower_bound({StorageKind::kExport, 0});
   // In a job that runs no more tasks, a rollback never ends, so the tasks below it get no receipt.

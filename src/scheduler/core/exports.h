@@ -19,6 +19,9 @@ void renew_export(State& state, Job& job, TaskIndex task, bool keeps_results);
 void abandon_export(State& state, Job& job, const StorageOrder& order, const std::string& message);
 // Ends a job whose export has found that another submit owns the results URL. `message` is the worker's.
 void fail_superseded_job(State& state, Job& job, const std::string& message);
+// If concurrent submits have made `job` and another live job for one results URL, fails the one with the lower epoch.
+// It could export nothing, and would repeat the other's tasks.
+void fail_lower_epochs(State& state, const Job& job);
 
 // Whether a task without results waits only for the export of its receipt.
 bool has_exportable_receipt(const Job& job);

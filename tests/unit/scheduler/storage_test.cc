@@ -8,12 +8,12 @@ using Answer = pb::StorageFinished;
 
 class StorageTest : public SchedulerTest {
  protected:
-  void submit_with_storage(const std::string& json_lines, bool exports_results) {
+  void submit_with_storage(const std::string& json_lines, bool exports_results, uint64_t epoch = 7) {
     GraphData data = compile_json_lines(json_lines).value().graph->get_data();
     data.store_url = "s3://store";
     if (exports_results) {
       data.results_url = "s3://results";
-      data.results_epoch = {7};
+      data.results_epoch = {epoch};
     }
     submit_job(JobGraph::create(std::move(data)).value());
     advance_time(kSecond);
@@ -202,6 +202,15 @@ TEST_F(StorageTest, SupersededExportFailsTheJob) {
   const pb::JobStatus status = query_status(1).job_status();
   EXPECT_EQ(status.state(), "failed");
   EXPECT_TRUE(status.errors(0).starts_with("a later submit has taken over the results URL s3://results"));
+}
+
+TEST_F(StorageTest, OnlyTheJobWithTheHighestEpochOfAUrlStaysLive) {
+  connect_worker(1);
+  for (const uint64_t epoch : {4, 6, 2})
+    submit_with_storage(R"({"name":"first","command":"true"})", /*exports_results=*/true, epoch);
+  EXPECT_EQ(query_status(1).job_status().state(), "failed");
+  EXPECT_EQ(query_status(2).job_status().state(), "running");
+  EXPECT_EQ(query_status(3).job_status().state(), "failed");
 }
 
 TEST_F(StorageTest, TaskWithoutResultsGetsReceiptWithTheDigestsOfItsAncestors) {
