@@ -14,7 +14,10 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, REPOSITORY, delete_test_files
+from object_store import SERVER_DIRECTORY
 
+SUPPORT_DIRECTORY = Path(__file__).parent / "support"
+MODULE_PATH = f"{SUPPORT_DIRECTORY}:{REPOSITORY}/tests/integration:{REPOSITORY}/tests/faults"
 CONCURRENT_SCRIPT_COUNT = int(os.environ.get("HANDOFF_SCRIPT_JOBS", os.cpu_count()))
 SCRIPT_ARGUMENTS = os.environ.get("HANDOFF_SCRIPT_ARGUMENTS", "").split()
 SCRIPT_TIMEOUT_SECONDS = 400
@@ -40,8 +43,8 @@ class Run:
 
 
 def list_scripts():
-    """Returns the modules that no other module of their directory imports."""
-    paths = sorted(Path(__file__).parent.glob("*/*.py"))
+    """Returns the modules outside of SUPPORT_DIRECTORY that no other module of their directory imports."""
+    paths = sorted(path for path in Path(__file__).parent.glob("*/*.py") if path.parent != SUPPORT_DIRECTORY)
     imported_paths = {
         path.with_stem(name) for path in paths for name in re.findall(r"^(?:from|import) (\w+)", path.read_text(), re.M)
     }
@@ -60,7 +63,8 @@ def read_field(script, name):
 
 def list_missing_prerequisites(script):
     def is_present(name):
-        return Path(name).exists() if name.startswith("/") else shutil.which(name)
+        search_path = f"{SERVER_DIRECTORY}/bin:{os.environ['PATH']}"
+        return Path(name).exists() if name.startswith("/") else shutil.which(name, path=search_path)
 
     return [name for name in read_field(script, "Requires") if not is_present(name)]
 
@@ -75,7 +79,7 @@ def run_script(script):
             exit_code = subprocess.run(
                 [*UNSHARE, *INIT, sys.executable, "-u", script, *SCRIPT_ARGUMENTS],
                 cwd=REPOSITORY,
-                env={**os.environ, "HANDOFF_BINARY": str(BINARY), "TMPDIR": str(directory)},
+                env={**os.environ, "HANDOFF_BINARY": str(BINARY), "TMPDIR": str(directory), "PYTHONPATH": MODULE_PATH},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
