@@ -64,3 +64,7 @@ a load of about 60, where single runs differed by up to 14% and the wall times b
 | `install -d -m700 out out/x`, whose sandbox cannot be reused, as root | 20.7 | 25.0 |
 
 So a new namespace costs about 1 ms. A task pays that if its predecessor in the sandbox has failed or has run for over a second.
+
+## A path for each task
+
+The path now has a hash of the task's name, because [all samples of one job collided](bug-tasks-share-constant-path.md). So every attempt creates a namespace, and their reuse is deleted.

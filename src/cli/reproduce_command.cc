@@ -17,6 +17,7 @@
 #include "job/absent_entry.h"
 #include "job/local_files.h"
 #include "protocol/task_spec.h"
+#include "runtime/constant_path.h"
 #include "runtime/container_command.h"
 #include "runtime/reaper/protocol.h"
 #include "storage/container_image.h"
@@ -51,7 +52,7 @@ pb::TaskSpec restore_variables_in_wrapper(pb::TaskSpec spec, const pb::AttemptId
 
 // Returns the end of the run script, which executes its arguments in the container with the task's variables.
 std::string format_container_start(const pb::TaskSpec& spec, const pb::AttemptId& id) {
-  const std::string directory = kConstantSandboxPath;
+  const std::string directory = worker::get_constant_path(spec);
   std::vector<std::string> words = worker::list_container_arguments(spec, format_pinned_image(spec.container()));
   const auto command_begin = spec.arguments().begin() + spec.wrapper_length();
   words.insert(words.begin(), spec.arguments().begin(), command_begin);

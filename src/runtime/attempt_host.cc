@@ -447,14 +447,14 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   loop_.retry_until_success([this, sandbox, start_us = get_time_us()] {
     stager_.get_linker().finish_attempt(sandbox->links);
     sandbox->staged.files.clear();
-    if (sandbox->staged.overlay) sandbox->task_namespace.reset();
+    sandbox->task_namespace.reset();
     sandbox->staged.overlay.reset();
     sandbox->put_views.clear();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
       HANDOFF_RETURN_IF_ERROR(undeletable_directories_.remove_or_move(sandbox->path, start_us, [&] {
         return pool_.release_sandbox(sandbox->assign->id().job(), sandbox->staged.method, sandbox->path,
-                                     sandbox->may_reuse_directory, std::move(sandbox->task_namespace));
+                                     sandbox->may_reuse_directory);
       }));
     }
     stager_.get_linker().release_links(sandbox->links);

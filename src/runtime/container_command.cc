@@ -15,7 +15,7 @@
 #include <memory>
 
 #include "base/file.h"
-#include "protocol/task_spec.h"
+#include "runtime/constant_path.h"
 #include "storage/environment_variables.h"
 
 namespace handoff::worker {
@@ -142,6 +142,7 @@ absl::Status make_container_directories(const std::string& sandbox_path, const s
 std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, const std::string& image,
                                                   const std::vector<SandboxMount>& mounts) {
   const char* const home = kContainerDirectories[0];
+  const std::string constant_path = get_constant_path(spec);
   // Unlike --containall, these leave /dev/shm its size, and the task's processes in the worker's PID namespace.
   std::vector<std::string> arguments = {kContainerProgram,
                                         "--silent",
@@ -149,13 +150,14 @@ std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, cons
                                         "--cleanenv",
                                         "--no-eval",
                                         "--no-mount=tmp,cwd,hostfs",
-                                        fmt::format("--home=../{0}:{1}/{0}", home, kConstantSandboxPath),
-                                        fmt::format("--pwd={}/work", kConstantSandboxPath),
+                                        fmt::format("--home=../{0}:{1}/{0}", home, constant_path),
+                                        fmt::format("--pwd={}/work", constant_path),
+                                        format_mount("..", constant_path),
                                         format_mount("..", kConstantSandboxPath)};
   for (const auto& [inner_path, name] : kTemporaryMounts)
     arguments.push_back(format_mount(fmt::format("../{}", name), inner_path));
   for (const auto& [source_path, name] : mounts)
-    arguments.push_back(format_mount(source_path, fmt::format("{}/{}", kConstantSandboxPath, name)));
+    arguments.push_back(format_mount(source_path, fmt::format("{}/{}", constant_path, name)));
   if (const std::string path = find_mounted_temporary_path(spec); !path.empty())
     arguments.push_back(format_mount(path, path));
   for (const auto& [inner_path, own_path] : list_read_only_paths(spec, image))
@@ -171,7 +173,7 @@ std::map<std::string, std::string> filter_site_binds(const pb::TaskSpec& spec) {
     const std::string text = get_first_variable({name});
     if (text.empty()) continue;
     std::error_code error;
-    std::vector<fs::path> own_targets = {kConstantSandboxPath};
+    std::vector<fs::path> own_targets = {kConstantSandboxPath, get_constant_path(spec)};
     std::vector<fs::path> real_external_paths;
     for (const auto& [inner_path, own_path] : list_external_paths(spec)) {
       own_targets.push_back(inner_path);
@@ -241,11 +243,13 @@ absl::StatusOr<std::string> find_container_program() {
 absl::StatusOr<std::string> resolve_container_path(const pb::TaskSpec& spec, const std::string& sandbox_path,
                                                    const std::string& path) {
   constexpr int kMaxLinkCount = 40;
-  const std::string constant_path = kConstantSandboxPath;
+  const std::string constant_path = get_constant_path(spec);
   const std::map<fs::path, std::string> external_paths = list_external_paths(spec);
   // Returns the worker's path for one of the container, or an empty one.
   const auto convert_path = [&](const fs::path& inner_path) -> std::string {
-    if (is_within(inner_path, constant_path)) return sandbox_path + inner_path.native().substr(constant_path.size());
+    for (const std::string& directory : {constant_path, std::string(kConstantSandboxPath)}) {
+      if (is_within(inner_path, directory)) return sandbox_path + inner_path.native().substr(directory.size());
+    }
     for (const auto& [mount_point, own_path] : external_paths) {
       if (is_within(inner_path, mount_point)) return own_path + inner_path.native().substr(mount_point.native().size());
     }

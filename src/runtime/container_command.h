@@ -19,14 +19,14 @@ inline constexpr std::array kContainerDirectories = {"home", "container-tmp", "c
 // Creates kContainerDirectories in `sandbox_path`, for a container whose root is the directory `image_path`.
 absl::Status make_container_directories(const std::string& sandbox_path, const std::string& image_path);
 
-// A file of the machine that the container gets at kConstantSandboxPath/`name`.
+// A file of the machine that the container gets at `name` below its constant path.
 struct SandboxMount {
   std::string source_path;
   std::string name;
 };
 
 // Returns the arguments that precede the command. They must be executed in work/, whose parent directory the container
-// has at kConstantSandboxPath. `image` is anything that `apptainer exec` takes.
+// has at get_constant_path. `image` is anything that `apptainer exec` takes.
 std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, const std::string& image,
                                                   const std::vector<SandboxMount>& mounts = {});
 

@@ -205,10 +205,9 @@ void DiskMeter::update_changed_names() {
 void DiskMeter::find_open_files(const ProcessSet& processes) {
   open_files_.clear();
   const std::string prefix = root_ + "/";
-  const std::string constant_prefix = std::string(kConstantSandboxPath) + "/";
   for (pid_t process : processes) {
     for (OpenFile& file : list_open_files(process)) {
-      if (!file.target.starts_with(prefix) && !file.target.starts_with(constant_prefix)) continue;
+      if (!file.target.starts_with(prefix) && !file.target.starts_with(kConstantSandboxPath)) continue;
       const std::optional<struct stat> status = stat_if_writable(file);
       if (status && S_ISREG(status->st_mode)) open_files_[status->st_ino] = std::move(file.link_path);
     }

@@ -44,7 +44,7 @@ absl::Status test_overlay(const OverlayKind& kind, const std::string& path) {
   HANDOFF_RETURN_IF_ERROR(overlay.make_layers());
   const std::string data_path = overlay.add_file("x", 0600, 1, 0);
   HANDOFF_RETURN_IF_ERROR(write_file(data_path, "a"));
-  HANDOFF_ASSIGN_OR_RETURN(const auto task_namespace, overlay.mount_layers(/*has_constant_path=*/false));
+  HANDOFF_ASSIGN_OR_RETURN(const auto task_namespace, overlay.mount_layers(/*constant_path=*/""));
   HANDOFF_ASSIGN_OR_RETURN(const std::string file_path, task_namespace->get_view().resolve_path(path + "/work/x"));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(file_path, O_WRONLY | O_APPEND));
   HANDOFF_RETURN_IF_ERROR(write_all(file.get(), "b"));
@@ -109,7 +109,7 @@ std::string Overlay::add_file(const std::string& path, mode_t mode, uint64_t siz
   return sandbox_path_ + "/layers/data" + entries_.back().target;
 }
 
-absl::StatusOr<std::unique_ptr<TaskNamespace>> Overlay::mount_layers(bool has_constant_path) {
+absl::StatusOr<std::unique_ptr<TaskNamespace>> Overlay::mount_layers(const std::string& constant_path) {
   entries_.push_back({std::string(kLinkDirectory), S_IFCHR});
   const std::vector<Entry> entries = std::exchange(entries_, {});
   const std::string layers_path = sandbox_path_ + "/layers";
@@ -124,7 +124,7 @@ absl::StatusOr<std::unique_ptr<TaskNamespace>> Overlay::mount_layers(bool has_co
            process.call_kernel("mount overlay", SYS_mount, "handoff", "../work", "overlay", 0L, kind_.options) &&
            process.open_path(working_path.c_str(), O_RDONLY, working_directory_);
   };
-  auto result = TaskNamespace::create({sandbox_path_, kind_.has_user_namespace, has_constant_path, mount_inputs});
+  auto result = TaskNamespace::create({sandbox_path_, kind_.has_user_namespace, constant_path, mount_inputs});
   if (!result.ok()) return add_context(result.status(), "cannot mount the overlay of the inputs");
   return result;
 }

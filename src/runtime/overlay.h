@@ -49,7 +49,7 @@ class Overlay {
   std::string add_file(const std::string& path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns);
 
   // Returns the namespace that has the overlay. It is unmounted once this object and that namespace are gone.
-  absl::StatusOr<std::unique_ptr<TaskNamespace>> mount_layers(bool has_constant_path);
+  absl::StatusOr<std::unique_ptr<TaskNamespace>> mount_layers(const std::string& constant_path);
 
   // Returns an error if any writeback on the sandbox's file system has failed since the mount. No I/O.
   absl::Status check_writeback() const;

@@ -172,13 +172,12 @@ absl::StatusOr<std::string> Sandbox::resolve_path(const std::string& own_path) c
   return get_spec().has_wrapper() ? reject_container_links(*this, own_path) : reject_process_links(own_path);
 }
 
-absl::Status mount_sandbox(Sandbox& sandbox, ConstantPaths& constant_paths) {
+absl::Status mount_sandbox(Sandbox& sandbox, const ConstantPaths& constant_paths) {
+  const std::string constant_path = sandbox.has_constant_path ? get_constant_path(sandbox.get_spec()) : "";
   if (sandbox.staged.overlay) {
-    HANDOFF_ASSIGN_OR_RETURN(sandbox.task_namespace, sandbox.staged.overlay->mount_layers(sandbox.has_constant_path));
+    HANDOFF_ASSIGN_OR_RETURN(sandbox.task_namespace, sandbox.staged.overlay->mount_layers(constant_path));
   } else if (sandbox.has_constant_path && !sandbox.get_spec().has_container()) {
-    return constant_paths.renew_namespace(sandbox.path, sandbox.task_namespace);
-  } else {
-    sandbox.task_namespace.reset();
+    HANDOFF_ASSIGN_OR_RETURN(sandbox.task_namespace, constant_paths.create_namespace(sandbox.path, constant_path));
   }
   return absl::OkStatus();
 }
@@ -188,8 +187,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const pb::TaskSpec& spec = sandbox.get_spec();
   sandbox.staged.method = stager.choose_method(*sandbox.assign, sandbox.reservation);
   const InputLayout layout = make_input_layout(*sandbox.assign, sandbox.staged.method);
-  HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), sandbox.staged.method, layout, sandbox.path,
-                                               &sandbox.task_namespace));
+  HANDOFF_RETURN_IF_ERROR(
+      pool.acquire_sandbox(sandbox.assign->id().job(), sandbox.staged.method, layout, sandbox.path));
   for (int index = 0; index < sandbox.get_declared_output_count(); ++index) {
     const std::string& name = spec.output_names(index);
     if (const size_t end = name.rfind('/'); end != std::string::npos) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/task_spec.h"
+#include "runtime/constant_path.h"
 #include "runtime/disk_meter.h"
 #include "runtime/disk_reservation.h"
 #include "runtime/input_stager.h"
@@ -39,7 +40,7 @@ struct Sandbox {
   std::string get_working_directory() const { return path + "/work"; }
   // Returns the path that the task has for `own_path`, which is below `path`.
   std::string get_task_path(const std::string& own_path) const {
-    return has_constant_path ? kConstantSandboxPath + own_path.substr(path.size()) : own_path;
+    return has_constant_path ? get_constant_path(get_spec()) + own_path.substr(path.size()) : own_path;
   }
   // Follows the symbolic links of an absolute path as the task would, and returns a path with which the worker reaches
   // the same file. `own_path` may also be below an earlier result.
@@ -62,7 +63,7 @@ struct Sandbox {
   std::string program_directory;                  // Likewise: a path of DIRECTORY/bin that PATH can hold.
   std::string image_path;                         // The directory that is the root of the task's container.
   std::shared_ptr<UnpackedImage> unpacked_image;  // Null unless the worker has created that directory.
-  bool has_constant_path = false;                 // The task sees `path` at kConstantSandboxPath.
+  bool has_constant_path = false;                 // The task sees `path` at get_constant_path.
   std::unique_ptr<TaskNamespace> task_namespace;  // Null: the command starts in the worker's namespaces.
   bool may_reuse_directory = false;
   bool has_worker_mounts = false;  // The reaper inside the wrapper has seen the same files at absolute paths.
@@ -97,7 +98,7 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
                            std::optional<ObjectId>& failed_input);
 
 // Sets `sandbox.task_namespace`. To be called last, because no directory may change below a mounted overlay.
-absl::Status mount_sandbox(Sandbox& sandbox, ConstantPaths& constant_paths);
+absl::Status mount_sandbox(Sandbox& sandbox, const ConstantPaths& constant_paths);
 
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives
 // the new replicas, also after an error. An output that is absent, has an unsupported type, or whose PutSource has

@@ -15,8 +15,6 @@ namespace {
 constexpr mode_t kDirectoryMode = 0755;
 // An idle sandbox is not adapted if that takes more directory removals than a new sandbox takes creations.
 constexpr size_t kMaxSurplusCount = 4;
-// A namespace has up to four descriptors, so the idle ones take at most an eighth of the limit.
-constexpr size_t kDescriptorLimitPerIdleNamespace = 32;
 constexpr off_t kPageBytes = 4096;
 
 absl::Status make_directory(const std::string& path) {
@@ -189,19 +187,15 @@ std::string SandboxPool::register_path(const std::string& job_directory) {
   return *paths_.insert(fmt::format("{}/sandbox-{}", job_directory, ++last_serial_)).first;
 }
 
-bool SandboxPool::recycle_sandbox(JobId job, StagingMethod method, const std::string& path,
-                                  std::unique_ptr<TaskNamespace>& task_namespace) {
+bool SandboxPool::recycle_sandbox(JobId job, StagingMethod method, const std::string& path) {
   // A program outside the attempt may know the old path, and its late write must not reach the next attempt.
   const std::string new_path = register_path(path.substr(0, path.rfind('/')));
   if (::rename(path.c_str(), new_path.c_str()) == 0) {
     SandboxCleaner cleaner(new_path, method, keeps_list_pages_ ? kPageBytes : 0);
     if (cleaner.clean_sandbox()) {
-      const size_t max_namespace_count = get_descriptor_limit() / kDescriptorLimitPerIdleNamespace;
       const std::lock_guard lock(mutex_);
       if (static_cast<size_t>(std::ranges::count(idle_sandboxes_, job, &IdleSandbox::job)) < max_idle_count_) {
         idle_sandboxes_.push_back({job, new_path, method == StagingMethod::kOverlay, cleaner.take_input_layout()});
-        if (idle_sandboxes_.size() <= max_namespace_count)
-          idle_sandboxes_.back().task_namespace = std::move(task_namespace);
         return true;
       }
     }
@@ -214,12 +208,11 @@ bool SandboxPool::recycle_sandbox(JobId job, StagingMethod method, const std::st
 }
 
 absl::Status SandboxPool::acquire_sandbox(JobId job, StagingMethod method, const InputLayout& input_layout,
-                                          std::string& path, std::unique_ptr<TaskNamespace>* task_namespace) {
+                                          std::string& path) {
   const bool has_overlay = method == StagingMethod::kOverlay;
   if (std::optional<IdleSandbox> idle = take_idle_sandbox(job, has_overlay, input_layout.size())) {
     if (::access(idle->path.c_str(), F_OK) == 0) {
       path = idle->path;
-      if (task_namespace != nullptr) *task_namespace = std::move(idle->task_namespace);
       return rename_directories(path + "/work/in/", idle->input_layout, input_layout);
     }
     const std::lock_guard lock(mutex_);
@@ -234,11 +227,9 @@ absl::Status SandboxPool::acquire_sandbox(JobId job, StagingMethod method, const
   return rename_directories(path + "/work/in/", {}, input_layout);
 }
 
-absl::Status SandboxPool::release_sandbox(JobId job, StagingMethod method, const std::string& path, bool may_reuse,
-                                          std::unique_ptr<TaskNamespace> task_namespace) {
-  if (task_namespace && task_namespace->take_mount_change()) task_namespace.reset();
+absl::Status SandboxPool::release_sandbox(JobId job, StagingMethod method, const std::string& path, bool may_reuse) {
   store_.get_free_space().measure_before_delete();
-  if (!may_reuse || !recycle_sandbox(job, method, path, task_namespace)) {
+  if (!may_reuse || !recycle_sandbox(job, method, path)) {
     HANDOFF_RETURN_IF_ERROR(remove_recursively(path, /*detaches_mounts=*/true));
   }
   const std::lock_guard lock(mutex_);
@@ -247,11 +238,7 @@ absl::Status SandboxPool::release_sandbox(JobId job, StagingMethod method, const
 }
 
 void SandboxPool::forget_job(JobId job) {
-  std::vector<std::unique_ptr<TaskNamespace>> task_namespaces;  // Their destruction blocks, so it follows the unlock.
   const std::lock_guard lock(mutex_);
-  for (IdleSandbox& sandbox : idle_sandboxes_) {
-    if (sandbox.job == job) task_namespaces.push_back(std::move(sandbox.task_namespace));
-  }
   std::erase_if(idle_sandboxes_,
                 [&](const IdleSandbox& sandbox) { return sandbox.job == job && paths_.erase(sandbox.path); });
 }

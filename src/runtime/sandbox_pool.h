@@ -27,14 +27,11 @@ class SandboxPool {
   // work/in/NAME for each key of `input_layout`. The files that `input_layout` names may exist, empty and writable.
   // A sandbox for an overlay may have kLayerDirectories. It has no work/in, so that a program outside the overlay's
   // namespace fails instead of finding no inputs. Unless `path` stays empty, the caller must release it, also after an
-  // error. `task_namespace`, if not null, receives the namespace that the sandbox was released with.
-  absl::Status acquire_sandbox(JobId job, StagingMethod method, const InputLayout& input_layout, std::string& path,
-                               std::unique_ptr<TaskNamespace>* task_namespace = nullptr);
+  // error.
+  absl::Status acquire_sandbox(JobId job, StagingMethod method, const InputLayout& input_layout, std::string& path);
 
-  // Empties or removes the sandbox. `may_reuse` requires that no process or mount can still use it, except
-  // for the constant path in `task_namespace`.
-  absl::Status release_sandbox(JobId job, StagingMethod method, const std::string& path, bool may_reuse,
-                               std::unique_ptr<TaskNamespace> task_namespace = nullptr);
+  // Empties or removes the sandbox. `may_reuse` requires that no process or mount can still use it.
+  absl::Status release_sandbox(JobId job, StagingMethod method, const std::string& path, bool may_reuse);
 
   // To be called before the job's directory is removed.
   void forget_job(JobId job);
@@ -48,15 +45,13 @@ class SandboxPool {
     std::string path;
     bool has_overlay = false;
     InputLayout input_layout;
-    std::unique_ptr<TaskNamespace> task_namespace;  // May be null.
   };
 
   std::optional<IdleSandbox> take_idle_sandbox(JobId job, bool has_overlay, size_t input_name_count);
   // Returns a path that no sandbox of this process has had.
   std::string register_path(const std::string& job_directory);
   // Returns false, with the sandbox still at `path`, if it cannot be reused.
-  bool recycle_sandbox(JobId job, StagingMethod method, const std::string& path,
-                       std::unique_ptr<TaskNamespace>& task_namespace);
+  bool recycle_sandbox(JobId job, StagingMethod method, const std::string& path);
 
   ReplicaStore& store_;
   const size_t max_idle_count_;  // Per job.

@@ -1,7 +1,6 @@
 #include "runtime/task_namespace.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
@@ -9,9 +8,9 @@
 
 #include <algorithm>
 
-#include "base/file_time.h"
+#include "base/file.h"
 #include "base/log.h"
-#include "protocol/task_spec.h"
+#include "runtime/constant_path.h"
 
 // The alias of clone(2) that sanitizers do not mistake for a fork.
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
@@ -20,7 +19,6 @@ namespace handoff::worker {
 namespace {
 
 constexpr size_t kChildStackBytes = 64 << 10;
-constexpr char kMountTablePath[] = "/proc/self/mounts";
 constexpr char kParentPath[] = "/var/opt";
 static_assert(std::string_view(kConstantSandboxPath).starts_with(kParentPath));
 
@@ -61,20 +59,16 @@ bool restore_entry(NamespaceProcess& process, const ParentEntry& entry) {
 
 // A worker cannot create the mount point in kParentPath. So a tmpfs covers that directory, and shows its entries again.
 // The tmpfs is read-only, because a file that a task created there would be lost.
-bool mount_constant_path(NamespaceProcess& process, const std::vector<ParentEntry>& entries, const char* sandbox_path) {
+bool mount_constant_path(NamespaceProcess& process, const std::vector<ParentEntry>& entries, const char* sandbox_path,
+                         const char* constant_path) {
   return process.call_kernel(kParentPath, SYS_chdir, kParentPath) &&
          process.call_kernel("mount tmpfs", SYS_mount, "handoff", kParentPath, "tmpfs", 0L, "mode=0755") &&
          std::ranges::all_of(entries, [&](const ParentEntry& entry) { return restore_entry(process, entry); }) &&
-         process.call_kernel(kConstantSandboxPath, SYS_mkdirat, AT_FDCWD, +kConstantSandboxPath, 0755) &&
+         process.call_kernel(constant_path, SYS_mkdirat, AT_FDCWD, constant_path, 0755) &&
+         process.call_kernel(kConstantSandboxPath, SYS_symlinkat, constant_path, AT_FDCWD, +kConstantSandboxPath) &&
          process.call_kernel("remount tmpfs", SYS_mount, nullptr, kParentPath, nullptr,
                              long{MS_REMOUNT | MS_BIND | MS_RDONLY}, nullptr) &&
-         bind_tree(process, sandbox_path, kConstantSandboxPath);
-}
-
-// Each call consumes the event. An error counts as a change.
-bool poll_mount_table(const FileDescriptor& mount_table) {
-  pollfd request{mount_table.get(), POLLPRI, 0};
-  return !mount_table.is_open() || ::poll(&request, 1, 0) != 0;
+         bind_tree(process, sandbox_path, constant_path);
 }
 
 }  // namespace
@@ -96,7 +90,7 @@ bool NamespaceProcess::write_text(const char* path, std::string_view text, mode_
 
 absl::StatusOr<std::unique_ptr<TaskNamespace>> TaskNamespace::create(const Options& options) {
   absl::StatusOr<std::vector<ParentEntry>> entries = std::vector<ParentEntry>();
-  if (options.has_constant_path) entries = list_parent_entries();
+  if (!options.constant_path.empty()) entries = list_parent_entries();
   if (!entries.ok()) return absl::UnavailableError(entries.status().message());
   const std::string user_map = fmt::format("{0} {0} 1", ::geteuid());
   const std::string group_map = fmt::format("{0} {0} 1", ::getegid());
@@ -113,10 +107,10 @@ absl::StatusOr<std::unique_ptr<TaskNamespace>> TaskNamespace::create(const Optio
            process.call_kernel("mount --make-rslave /", SYS_mount, nullptr, "/", nullptr, long{MS_REC | MS_SLAVE},
                                nullptr) &&
            (!options.mount_inputs || options.mount_inputs(process)) &&
-           (!options.has_constant_path || mount_constant_path(process, *entries, options.sandbox_path.c_str())) &&
+           (options.constant_path.empty() ||
+            mount_constant_path(process, *entries, options.sandbox_path.c_str(), options.constant_path.c_str())) &&
            process.open_path("/proc/self/ns/mnt", O_RDONLY, result->view_.mount_namespace) &&
-           process.open_path("/", O_PATH, result->view_.root_directory) &&
-           (options.mount_inputs || process.open_path(kMountTablePath, O_RDONLY, result->mount_table_));
+           process.open_path("/", O_PATH, result->view_.root_directory);
   };
   // A process with threads cannot enter a user namespace, so a child does the work.
   const auto stack = std::make_unique_for_overwrite<std::byte[]>(kChildStackBytes);
@@ -140,46 +134,28 @@ std::vector<int> TaskNamespace::list_descriptors() const {
   return {user_namespace_.get(), view_.mount_namespace.get()};
 }
 
-bool TaskNamespace::take_mount_change() { return poll_mount_table(mount_table_); }
-
-ConstantPaths::ConstantPaths(const std::string& scratch_path)
-    : mount_table_(::open(kMountTablePath, O_RDONLY | O_CLOEXEC)) {
+ConstantPaths::ConstantPaths(const std::string& scratch_path) {
   absl::Status status;
   for (const bool has_user_namespace : {false, true}) {
     // In a user namespace, root would lose its access to the files of other users.
     if (has_user_namespace && ::geteuid() == 0) break;
     status = make_directories(scratch_path);
-    if (status.ok()) status = TaskNamespace::create({scratch_path, has_user_namespace, true}).status();
+    if (status.ok()) status = TaskNamespace::create({scratch_path, has_user_namespace, get_constant_path({})}).status();
     remove_recursively(scratch_path).IgnoreError();
     if (!status.ok()) continue;
     has_user_namespace_ = has_user_namespace;
-    log_info("tasks with constant_directory run in {}/work", kConstantSandboxPath);
+    log_info("tasks with constant_directory run in {}-HASH/work", kConstantSandboxPath);
     return;
   }
   log_info("constant_directory has no effect on this worker, because no mount namespace is available: {}",
            get_message(status));
 }
 
-uint64_t ConstantPaths::read_machine_version() {
-  const std::lock_guard lock(mutex_);
-  struct stat status {};
-  ::stat(kParentPath, &status);
-  const int64_t modified_at_ns = get_modification_time(status);
-  if (poll_mount_table(mount_table_) || modified_at_ns != parent_modified_at_ns_) ++machine_version_;
-  parent_modified_at_ns_ = modified_at_ns;
-  return machine_version_;
-}
-
-absl::Status ConstantPaths::renew_namespace(const std::string& sandbox_path,
-                                            std::unique_ptr<TaskNamespace>& task_namespace) {
-  const uint64_t machine_version = read_machine_version();
-  if (task_namespace && task_namespace->machine_version_ == machine_version) return absl::OkStatus();
-  task_namespace.reset();
-  auto created = TaskNamespace::create({sandbox_path, has_user_namespace_.value_or(false), true});
-  if (!created.ok()) return add_context(created.status(), "cannot mount the sandbox");
-  task_namespace = *std::move(created);
-  task_namespace->machine_version_ = machine_version;
-  return absl::OkStatus();
+absl::StatusOr<std::unique_ptr<TaskNamespace>> ConstantPaths::create_namespace(const std::string& sandbox_path,
+                                                                               const std::string& constant_path) const {
+  auto result = TaskNamespace::create({sandbox_path, has_user_namespace_.value_or(false), constant_path});
+  if (!result.ok()) return add_context(result.status(), "cannot mount the sandbox");
+  return result;
 }
 
 }  // namespace handoff::worker

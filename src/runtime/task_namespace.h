@@ -1,4 +1,4 @@
-// The mount namespace in which an attempt sees its sandbox at kConstantSandboxPath, its overlay, or both. See
+// The mount namespace in which an attempt sees its sandbox at its constant path, its overlay, or both. See
 // journal/constant-directory.md.
 #pragma once
 
@@ -7,7 +7,6 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -50,8 +49,8 @@ class TaskNamespace {
   struct Options {
     std::string sandbox_path;
     bool has_user_namespace = false;
-    bool has_constant_path = false;
-    MountStep mount_inputs;  // Optional.
+    std::string constant_path;  // From get_constant_path, or empty.
+    MountStep mount_inputs;     // Optional.
   };
 
   // Blocks on the disk. An error has no error number.
@@ -61,17 +60,9 @@ class TaskNamespace {
   std::vector<int> list_descriptors() const;
   const FileView& get_view() const { return view_; }
 
-  // Whether anything was mounted or unmounted in it since the last call or its creation. Always true with
-  // `mount_inputs`.
-  bool take_mount_change();
-
  private:
-  friend class ConstantPaths;
-
   FileDescriptor user_namespace_;
   FileView view_;
-  FileDescriptor mount_table_;
-  uint64_t machine_version_ = 0;  // ConstantPaths::read_machine_version before its creation.
 };
 
 // Provides the namespaces that have only the constant path. Thread-safe.
@@ -82,19 +73,12 @@ class ConstantPaths {
 
   bool is_available() const { return has_user_namespace_.has_value(); }
 
-  // Requires is_available(). Keeps `task_namespace`, which is null or from an earlier attempt in the same directory,
-  // if it shows what a new one would. Otherwise replaces it.
-  absl::Status renew_namespace(const std::string& sandbox_path, std::unique_ptr<TaskNamespace>& task_namespace);
+  // Requires is_available().
+  absl::StatusOr<std::unique_ptr<TaskNamespace>> create_namespace(const std::string& sandbox_path,
+                                                                  const std::string& constant_path) const;
 
  private:
-  // The result changes with the worker's mounts, and with the entries beside kConstantSandboxPath.
-  uint64_t read_machine_version();
-
   std::optional<bool> has_user_namespace_;
-  const FileDescriptor mount_table_;
-  std::mutex mutex_;
-  int64_t parent_modified_at_ns_ = 0;
-  uint64_t machine_version_ = 0;
 };
 
 }  // namespace handoff::worker

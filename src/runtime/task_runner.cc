@@ -89,7 +89,7 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, con
   environment["HANDOFF_WORKER"] = worker_name_;
   environment[kPutSocketVariable] =
       spec.has_container() ? sandbox.get_task_path(sandbox.path + "/" + kPutSocketName) : put_socket_path_;
-  environment[kPutDirectoryVariable] = spec.has_container() ? kConstantSandboxPath : sandbox.path;
+  environment[kPutDirectoryVariable] = spec.has_container() ? get_constant_path(spec) : sandbox.path;
   environment[kPutTokenVariable] = std::to_string(sandbox.id + incarnation_);
   return environment;
 }

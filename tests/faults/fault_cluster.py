@@ -245,7 +245,7 @@ class FaultCluster(Cluster):
                 for link in [Path(f"/proc/{process_id}/cwd"), *Path(f"/proc/{process_id}/fd").iterdir()]:
                     with contextlib.suppress(OSError):
                         references.append(f"{process_id}: {os.readlink(link)}")
-        return [reference for reference in references if "/jobs/" in reference or "/handoff-task/" in reference]
+        return [reference for reference in references if "/jobs/" in reference or "/handoff-task" in reference]
 
     def check_running(self, name: str) -> None:
         exit_code = self.get_process(name).poll()

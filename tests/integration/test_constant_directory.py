@@ -1,6 +1,7 @@
 """Where the worker can create a mount namespace, every attempt with `constant_directory` has the same path."""
 
 import os
+import re
 import subprocess
 
 import pytest
@@ -8,9 +9,14 @@ from harness import make_wait_command, read_tree, wait_until
 from test_inputs import LAUNCHERS
 from test_inputs import make_task as make_default_task
 
-DIRECTORY = "/var/opt/handoff-task/work"
+DIRECTORY = "/var/opt/handoff-task-HASH/work"
 LARGE_SOURCE = {"name": "large", "command": "head -c 2MB /dev/urandom > out/x", "outputs": ["x"]}
 SAM = "@SQ\tSN:1\tLN:8\nread\t0\t1\t1\t60\t4M\t*\t0\t0\tACGT\tIIII\n"
+
+
+def normalize_paths(text):
+    """Replaces the part of each constant path that depends on the task's name."""
+    return re.sub(r"(?<=/var/opt/handoff-task-)[0-9a-f]{16}(?=/)", "HASH", text)
 
 
 def make_task(name, command, inputs, **keys):
@@ -26,7 +32,7 @@ def start_worker(cluster, name="worker", launcher=(), cpus=2):
 
 def run_tasks(cluster, tasks, results):
     cluster.run("run", cluster.write_job(tasks), "--results", results)
-    return {path.removesuffix("/x"): text.strip() for path, text in read_tree(results).items()}
+    return {path.removesuffix("/x"): normalize_paths(text.strip()) for path, text in read_tree(results).items()}
 
 
 def test_cram_file_is_the_same_on_another_worker(start_cluster, tmp_path):
@@ -60,6 +66,20 @@ def test_paths_are_constant_and_private(start_cluster, results, mode):
     assert run_tasks(cluster, [LARGE_SOURCE, *tasks], results) == {
         task["name"]: f"{DIRECTORY} {DIRECTORY} {DIRECTORY}/.tmp0 {task['name']}" for task in tasks
     }
+
+
+@pytest.mark.parametrize("mode", ["default", "user"])
+def test_path_differs_between_tasks_but_not_between_attempts_or_releases(start_cluster, tmp_path, results, mode):
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster, launcher=LAUNCHERS[mode])
+    # Release 0.6.0 has documented the path without a hash.
+    command = (
+        f"pwd -P >> {tmp_path}/$HANDOFF_TASK_NAME; ((HANDOFF_ATTEMPT == 2)); touch /var/opt/handoff-task/work/out/x"
+    )
+    tasks = [make_task("a", command, [], retries=1), make_task("b", command, ["large/x"], retries=1)]
+    run_tasks(cluster, [LARGE_SOURCE, *tasks], results)
+    assert (tmp_path / "a").read_text() == "/var/opt/handoff-task-a96faf705af16834/work\n" * 2
+    assert (tmp_path / "b").read_text() == "/var/opt/handoff-task-4b2212e31ac97fd4/work\n" * 2
 
 
 def test_default_path_is_unique_and_valid_outside_the_task(start_cluster, tmp_path, results):
@@ -115,7 +135,7 @@ def test_worker_without_namespaces_uses_the_real_path(start_cluster, results):
     assert run_tasks(cluster, [make_task("t", "pwd > out/x", [])], results)["t"].startswith(f"{worker.directory}/jobs/")
 
 
-def test_reused_namespace_shows_what_the_worker_sees(start_cluster, tmp_path, results):
+def test_namespace_shows_what_the_worker_sees(start_cluster, tmp_path, results):
     """The worker has a private /var/opt, and its mounts do not propagate."""
     (parent := tmp_path / "opt/data").mkdir(parents=True)
     (parent / "f").write_text("directory\n")
@@ -144,7 +164,7 @@ def test_reused_namespace_shows_what_the_worker_sees(start_cluster, tmp_path, re
         f"cat {mount_point}/f > out/x",
     ]
     tasks = [
-        make_task(f"t{index:02}", f'[ "$PWD" = {DIRECTORY} ]; touch out/x; {step}', [f"t{index - 1:02}/x"][:index])
+        make_task(f"t{index:02}", f"[[ $PWD = /var/opt/* ]]; touch out/x; {step}", [f"t{index - 1:02}/x"][:index])
         for index, step in enumerate(steps)
     ]
     job_id = cluster.submit(tasks)

@@ -14,9 +14,9 @@ from handoff import Client, Job
 from harness import BINARY, make_wait_command, read_tree, run_handoff, wait_until
 from object_store import SERVER_DIRECTORY
 from test_background_processes import get_exit, make_tasks
+from test_constant_directory import DIRECTORY, normalize_paths
 from test_inputs import AS_USER
 
-DIRECTORY = "/var/opt/handoff-task/work"
 APPTAINER = SERVER_DIRECTORY.absolute() / "bin/apptainer"
 READ_LABEL = "cat /label > out/x"
 
@@ -80,14 +80,14 @@ def test_task_has_its_variables_paths_and_devices(cluster, start_worker, registr
     tasks += make_tasks({"host": "[ ! -e /label ]; pwd > out/x"}, container=False, constant_directory=True)
     job = [{"container": registry.url + ":1", "external": {"db": str(database)}}, *tasks]
     cluster.run("run", cluster.write_job(job), "--results", results)
-    outputs = read_tree(results)
+    outputs = {path: normalize_paths(text) for path, text in read_tree(results).items()}
     variables = dict(line.split("=", 1) for line in outputs.pop("variables/x").splitlines())
     assert [variables[name] for name in names] == ["$(hg38) 'a'", f"{DIRECTORY}/.tmp0", "0", "1", "/task", "/image"]
     assert variables["JAVA_TOOL_OPTIONS"] == f"-Dimage=1 -Djava.io.tmpdir={DIRECTORY}/.tmp0"
     assert variables["PWD"] == DIRECTORY
     assert outputs == {
         "paths/x": "external\n" * 2,
-        "own-path/x": "/var/opt/handoff-task/bin:/bin:/task\n",
+        "own-path/x": "/var/opt/handoff-task-HASH/bin:/bin:/task\n",
         "host/x": DIRECTORY + "\n",
     }
 
@@ -262,7 +262,7 @@ def test_reproduce_runs_in_the_container(launcher, image, tmp_path):
     (tmp_path / "job.jsonl").write_text(json.dumps(task))
     run_handoff("reproduce", tmp_path / "job.jsonl", "t", "--directory", tmp_path / "debug")
     subprocess.run([*launcher, tmp_path / "debug/run"], check=True)
-    assert (tmp_path / "debug/work/out/x").read_text() == f"first {DIRECTORY} hg38\n"
+    assert normalize_paths((tmp_path / "debug/work/out/x").read_text()) == f"first {DIRECTORY} hg38\n"
 
 
 def test_new_external_entry_recomputes_a_container_that_could_not_see_it(
@@ -299,3 +299,13 @@ def test_link_to_a_directory_with_an_external_input_is_refused(cluster, start_wo
         job = cluster.write_job([{"external": {"ref": f"{directory}/ref"}}, *tasks])
         cluster.run("run", job, "--results", results, exit_code=1)
     assert "contains the external input" in get_exit(cluster, "t")["message"]
+
+
+def test_tasks_have_different_paths_and_also_that_of_earlier_releases(cluster, start_worker, image, results):
+    start_worker()
+    command = "pwd -P > f; ln -s /var/opt/handoff-task/work/f /var/opt/handoff-task/work/out/x"
+    cluster.run(
+        "run", cluster.write_job(make_tasks(dict.fromkeys("ab", command), container=str(image))), "--results", results
+    )
+    paths = set(read_tree(results).values())
+    assert [normalize_paths(path) for path in paths] == [f"{DIRECTORY}\n"] * 2
