@@ -118,12 +118,14 @@ pb::MemberStatus Member::get_status() const {
   status.set_is_current(is_current());
   status.set_lacks_graphs(copy_.lacks_graphs);
   status.set_contact_count(count_contacts());
-  status.set_is_cut_off(status.contact_count() == 0 ||
+  // A leader or a follower must be able to continue without any one member.
+  const bool is_founding = find_member_without_identity().has_value();
+  status.set_is_cut_off(is_founding || status.contact_count() == 0 ||
                         host_.get_time() - membership_->last_entry_at_us > kCutOffTimeoutUs);
   status.set_checkpoint_request(membership_->checkpoint_request);
   status.set_received_revision(membership_->received_revision);
   status.set_synced_revision(is_current() ? copy_.revision : 0);
-  if (has_term_begun_ && host_.get_time() - log_->get_confirmation_time_us() < kAnnouncementUs) {
+  if (has_term_begun_ && !is_founding && host_.get_time() - log_->get_confirmation_time_us() < kAnnouncementUs) {
     status.set_term(membership_->generation.number() << kTermRevisionBits | log_->get_first_revision());
   }
   return status;
@@ -193,6 +195,7 @@ bool Member::can_peers_continue() const {
 }
 
 void Member::advance_log() {
+  record_identities();
   if (!log_) return;
   update_free_space();
   // The leader acknowledges only what is at least queued for its own journal, which a clean stop then completes.
@@ -236,12 +239,15 @@ void Member::update_free_space() {
   log_->set_free_space(free_space);
 }
 
-std::optional<size_t> Member::find_member_without_identity() {
-  auto& awaits_identity = membership_->awaits_identity;
-  for (size_t index = 0; index < kGroupSize; ++index) {
+void Member::record_identities() {
+  for (size_t index = 0; membership_ && index < kGroupSize; ++index) {
     const pb::JournalVersion& journal = index == index_ ? copy_.version : peers_[index].status.journal();
-    if (journal.generation() != 0) awaits_identity[index] = false;
+    if (journal.generation() != 0) membership_->awaits_identity[index] = false;
   }
+}
+
+std::optional<size_t> Member::find_member_without_identity() const {
+  const auto& awaits_identity = membership_->awaits_identity;
   const size_t index = std::ranges::find(awaits_identity, true) - awaits_identity.begin();
   return index < kGroupSize ? std::optional(index) : std::nullopt;
 }

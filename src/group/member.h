@@ -141,7 +141,8 @@ class Member {
   void probe_idle_disk();
   bool can_peers_continue() const;
   // Returns a member that would look like a new one if it alone survived. Until there is none, nothing is acknowledged.
-  std::optional<size_t> find_member_without_identity();
+  std::optional<size_t> find_member_without_identity() const;
+  void record_identities();
   void report_missing_identity();
   Revision get_majority_revision() const;
   void compact_log();

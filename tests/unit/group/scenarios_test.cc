@@ -90,6 +90,11 @@ TEST_P(GroupScenarioTest, NewGroupAcknowledgesNothingWhileAMemberLooksNew) {
   ASSERT_EQ(get_version(2).generation(), 0);
   ASSERT_NE(get_version(0).generation(), 0);
   EXPECT_EQ(simulation_.get_world().acknowledged_ids.size(), 0);
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::MemberStatus status = simulation_.get_member(index).get_status();
+    EXPECT_EQ(status.term(), 0);
+    EXPECT_TRUE(status.is_cut_off());
+  }
   simulation_.wait_for_recovery();
 }
 
