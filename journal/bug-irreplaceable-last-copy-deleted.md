@@ -11,7 +11,9 @@
 - **Fix:** `is_replaceable` is the one predicate. It follows the inputs without a copy, because their tasks would rerun too. An abandoned result counts like a
   failed task of its component. `may_delete_last_copy` checks the delete of every last copy from the graph and the rows alone. The simulator's checker has its own version.
 - **Tests:** `last_copy_test.cc`: `HoldKeepsTheNeverOutputFromWhichALostResultDerives`, `RerunThatMayBeRejectedWaitsBesideTheLastCopy`,
-  `CorruptDownloadsDoNotEndAStoredCopyWhoseRerunMayBeRejected`, `OtherJobDoesNotEvictAHeldOutputWhoseRerunMayBeRejected`. The planted bug `stored_last_copy_given_up`.
+  `CorruptDownloadsDoNotEndAStoredCopyWhoseRerunMayBeRejected`, `OtherJobDoesNotEvictAHeldOutputWhoseRerunMayBeRejected`. 
+  The planted bug `irreplaceable_last_copy_deleted`: with the scheduler's own check removed too, the checker fails at seed 26 of `--hold --minimal-disks`.
+  3,000 seeds of `--exports` did not reach the corrupt downloads.
 - **Cost:** A rerun that does not fit beside such an output waits for disk space, even if it would have reproduced its bytes. A job that needs the space of such an
   output of a held job waits until the hold ends. A stored copy of one that is really lost is given up after 10 minutes.
 

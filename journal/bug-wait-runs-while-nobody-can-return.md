@@ -11,7 +11,7 @@
 - **Fix:** These waits count only time in which the scheduler runs and hears a worker. A lost worker without `--ephemeral` has the absence timeout for the
   saved irreplaceable objects that it had, and every final failure of a rerun waits for such a holder. A hold counts monotonic time, and journals it.
 - **Tests:** `last_copy_test.cc`, from `NeverOutputWaitsOneAbsenceTimeoutForItsCrashedHolder` to `UnsavedOutputIsAwaitedWhileTheSchedulerHearsNoWorker`. The planted bug
-  `crashed_holder_not_awaited`.
+  `lost_holder_not_awaited` fails seed 31. 3,000 seeds did not catch a holder that gets only `--missing-input-timeout`, so only the unit tests cover that.
 - **Cost:** A real loss of an irreplaceable object is reported after 10 minutes instead of 20 s, unless a new directory replaces the worker's. A scheduler outage
   lengthens a hold, and a hold of release 0.6.0 starts anew at the upgrade. A held job writes one small record per minute.
 
