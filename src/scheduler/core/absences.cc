@@ -5,6 +5,7 @@
 // A worker that left before a submit cannot have files of that job, and so suspends none of its timeouts.
 #include "scheduler/core/absences.h"
 
+#include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replaceability.h"
 
@@ -192,7 +193,16 @@ bool find_awaited_object(const State& state, const Job& job, absl::FunctionRef<b
 }
 
 bool may_regain_lost_object(const State& state, const Job& job) {
+  const auto has_unreachable_replica = [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    const auto keys = std::ranges::equal_range(worker.health.unreachable_replicas, job.get_id(), {}, get_job_id);
+    const auto is_awaited = [&](ObjectIndex object) {
+      return job.is_lost(object) && job.can_recompute(object) && is_unreachable_replica_awaited(worker, job, object);
+    };
+    return std::ranges::any_of(keys, is_awaited, get_index);
+  };
   return find_oldest_absent_inventory(state, job) || has_unknown_inventory(state, job) ||
+         std::ranges::any_of(state.live_workers, has_unreachable_replica) ||
          find_awaited_object(state, job, [&](ObjectIndex object) { return job.is_lost(object); });
 }
 

@@ -182,20 +182,21 @@ Verdict validate_report(const State& state, const Job& job, TaskIndex task, cons
   if (outcome == pb::OUTCOME_STORAGE_UNAVAILABLE) return Verdict::kOutage;
   const bool is_complete = outcome == pb::OUTCOME_SUCCEEDED &&
                            static_cast<uint32_t>(report.outputs_size()) == job.graph->get_output_count(task);
-  const auto is_accepted = [&] {
-    return matches_expected_digest(job, task, report) && !find_contradicted_task(job, task, report);
-  };
   // While a silent worker may return with the lost outputs, a rerun uses no retry and causes no rollback.
   if (row.has_committed() && !row.is_stale && (!is_complete || changes_outputs(job, task, report))) {
     if (can_discard_rerun(state, job, task)) return Verdict::kDiscard;
     if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(state, job, task))
       return Verdict::kDefer;
-    // The failure of the task is final, so it waits for a worker that may return with the lost outputs.
-    if ((is_complete ? !is_accepted() : is_last_failure(job, task, outcome)) && may_regain_lost_object(state, job))
-      return Verdict::kDefer;
+    // The failure of the task is final, and so is the deletion of an unsaved output of rerun=never. Both wait for a
+    // worker that may return with the lost outputs.
+    const bool is_final =
+        is_complete ? !matches_expected_digest(job, task, report) || contradicts_never_output(job, task, report)
+                    : is_last_failure(job, task, outcome);
+    if (is_final && may_regain_lost_object(state, job)) return Verdict::kDefer;
   }
   if (!is_complete) return Verdict::kFailure;
-  return is_accepted() ? Verdict::kCommit : Verdict::kUnreproduced;
+  const bool is_accepted = matches_expected_digest(job, task, report) && !find_contradicted_task(job, task, report);
+  return is_accepted ? Verdict::kCommit : Verdict::kUnreproduced;
 }
 
 }  // namespace

@@ -320,6 +320,11 @@ std::optional<TaskIndex> find_contradicted_task(const Job& job, TaskIndex task, 
   return changes.keeps_consumers ? std::nullopt : find_never_descendant(job, std::move(changes.outputs));
 }
 
+bool contradicts_never_output(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
+  OutputChanges changes = compare_outputs(job, task, report);
+  return !changes.keeps_consumers && find_never_descendant(job, std::move(changes.outputs), /*includes_saving=*/true);
+}
+
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
   return !compare_outputs(job, task, report).outputs.empty();
 }

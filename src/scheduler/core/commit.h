@@ -15,6 +15,8 @@ void commit_skip(State& state, Job& job, TaskIndex task, const pb::AttemptFinish
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
 // Returns a finished task with rerun=never that the commit of `report` would roll back. Such a report is rejected.
 std::optional<TaskIndex> find_contradicted_task(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
+// Whether the commit of `report` would roll back a task with rerun=never whose command has completed, saved or not.
+bool contradicts_never_output(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
 
 // Whether `output` has the copies that its task waits for in state kSaving.
 bool is_saved(State& state, const Job& job, ObjectIndex output);

@@ -21,6 +21,7 @@
 #include "base/units.h"
 #include "scheduler/core/absences.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/replaceability.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/tasks.h"
 
@@ -52,7 +53,7 @@ void exclude_worker(State& state, WorkerEntry& worker, Exclusion exclusion, Time
 void unlist_replicas(State& state, WorkerEntry& worker) {
   for (const Key key : worker.list_replicas()) {
     Job& job = state.get_job(key);
-    if (worker.has_present_replica(key) && !job.can_recompute(get_index(key)))
+    if (worker.has_present_replica(key) && may_be_irreplaceable(job, get_index(key)))
       worker.health.unreachable_replicas.push_back(key);
     forget_replica(state, job, get_index(key), worker);
   }

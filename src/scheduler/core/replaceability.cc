@@ -16,13 +16,15 @@ bool must_reproduce_outputs(const Job& job, TaskIndex task) {
 
 }  // namespace
 
-std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs) {
+std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs, bool includes_saving) {
   absl::flat_hash_set<TaskIndex> visited_tasks;
   while (job.booking.has_never_task && !outputs.empty()) {
     const ObjectIndex output = outputs.back();
     outputs.pop_back();
     for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-      if (!job.get_row(consumer).has_committed()) continue;
+      const TaskRow& row = job.get_row(consumer);
+      if (includes_saving && row.state == TaskState::kSaving && !job.can_rerun(consumer)) return consumer;
+      if (!row.has_committed()) continue;
       if (!job.can_rerun(consumer)) return consumer;
       if (job.tasks[consumer].has_never_descendant && visited_tasks.insert(consumer).second)
         std::ranges::copy(job.get_outputs(consumer), std::back_inserter(outputs));

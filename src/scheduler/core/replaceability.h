@@ -10,7 +10,9 @@
 namespace handoff {
 
 // Returns a finished task with rerun=never that has read any of `outputs`, or something that descends from them.
-std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs);
+// With `includes_saving`, one in state kSaving counts too.
+std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs,
+                                               bool includes_saving = false);
 
 // Whether is_replaceable can be false at any time in the job's life. Takes constant time.
 inline bool may_be_irreplaceable(const Job& job, ObjectIndex object) {

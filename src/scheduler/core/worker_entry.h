@@ -149,7 +149,7 @@ struct WorkerHealth {
   bool has_failed_self_probe = false;  // Its last connection to its own data port has failed.
   bool may_be_failed_source = false;   // If false, no worker has this one in its `failed_sources`.
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
-  std::vector<Key> unreachable_replicas;  // They cannot be recomputed, and their consumers wait for the next handshake.
+  std::vector<Key> unreachable_replicas;  // They may be irreplaceable, so their loss waits for the next handshake.
 
   bool has_failing_disk(TimeUs now) const { return disk_error_count >= 3 && now < disk_errors_expire_at; }
 };

@@ -269,6 +269,50 @@ TEST_F(LastCopyTest, RejectedRerunWaitsForTheCrashedHolder) {
   expect_intact_job();
 }
 
+TEST_F(LastCopyTest, RejectedRerunWaitsForTheHolderWithAStuckCleanup) {
+  start_publish_job();
+  pb::InventoryEntry replica;
+  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+  replica.mutable_content()->set_size_bytes(100);
+  scheduler_->handle_disconnect(1);
+  send_hello(1, 1, {replica});
+  add_worker(2);
+  advance_time(8 * options_.lease_us);
+  ASSERT_THAT(assigned_attempts_[2], testing::SizeIs(1));
+  send_attempt_succeeded(2, {1, 0, 2}, {101});
+  advance_time(5 * kMissingTimeoutUs);
+  EXPECT_THAT(get_status().errors(), IsEmpty());
+  advance_time(kAbsenceTimeoutUs);
+  EXPECT_THAT(get_status().errors(), Not(IsEmpty()));
+}
+
+TEST_F(LastCopyTest, RerunThatWouldDiscardAnUnsavedNeverOutputWaitsForTheAbsentHolder) {
+  options_.protection_mode = SchedulerOptions().protection_mode;
+  restart_scheduler();
+  connect_worker(1);
+  start_job(R"({"name":"make","command":"true","outputs":["x","y"]}
+{"name":"measure","command":"true","cpus":2,"inputs":["make/x"],"outputs":["z"],"rerun":"never"}
+{"name":"read","command":"true","cpus":8,"inputs":["make/y","measure/z"]})");
+  finish_task(0, {100, 100});
+  add_worker(2, 2);
+  ASSERT_THAT(fetches_[2], testing::SizeIs(1));
+  pb::WorkerMessage message;
+  *message.mutable_fetch_finished()->mutable_id() = fetches_[2][0].id();
+  message.mutable_fetch_finished()->set_fetch_id(fetches_[2][0].fetch_id());
+  send_message(2, message);
+  advance_time(kSecond);
+  start_drain(1);
+  finish_task(1, {10}, 2);
+  exit_worker(1);
+  advance_time(kSecond);
+  ASSERT_THAT(assigned_attempts_[2], testing::SizeIs(2));
+  send_attempt_succeeded(2, {1, 0, 2}, {101, 101});
+  advance_time(5 * kMissingTimeoutUs);
+  EXPECT_THAT(deleted_objects_, Not(Contains(2)));
+  advance_time(kAbsenceTimeoutUs);
+  EXPECT_THAT(deleted_objects_, Contains(2));
+}
+
 TEST_F(LastCopyTest, LastFailureOfARerunWaitsForTheAbsentHolder) {
   connect_worker(1);
   start_job(R"({"name":"make","command":"true","outputs":["x"],"retries":0}
