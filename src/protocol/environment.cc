@@ -1,6 +1,7 @@
 #include "protocol/environment.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -37,6 +38,15 @@ std::string resolve_search_path(std::string_view value) {
   return fmt::to_string(fmt::join(directories, ":"));
 }
 
+// A proxy is [SCHEME://][USER:PASSWORD@]HOST[:PORT]. With a digest, anyone could test guesses of the password.
+std::string remove_proxy_credentials(const std::string& name, std::string value) {
+  const size_t at_index = value.rfind('@');
+  if (at_index == value.npos || !absl::EndsWithIgnoreCase(name, "_proxy")) return value;
+  const size_t scheme_length = value.find("://");
+  const size_t user_index = scheme_length < at_index ? scheme_length + 3 : 0;
+  return value.erase(user_index, at_index + 1 - user_index);
+}
+
 }  // namespace
 
 EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::string_view>& assignments,
@@ -55,7 +65,8 @@ EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::s
     std::string printable_name = name;
     std::ranges::replace_if(
         printable_name, [](char character) { return !absl::ascii_isgraph(character); }, '?');
-    const auto digest = static_cast<uint32_t>(hash_bytes(fmt::format("{}={}", name, value)).low);
+    const auto digest =
+        static_cast<uint32_t>(hash_bytes(fmt::format("{}={}", name, remove_proxy_credentials(name, value))).low);
     environment.variables_[printable_name].insert(std::max(digest, 1U));
     if (was_exempt_variable(name, values)) environment.formerly_exempt_names_.insert(printable_name);
   }

@@ -73,5 +73,15 @@ TEST(EnvironmentDigestsTest, ComparesRecordOfRelease030OnlyInVariablesThatItCove
   EXPECT_EQ(EnvironmentDigests::parse_text(earlier.format_text()).list_changes(present), Names({"REF"}));
 }
 
+TEST(EnvironmentDigestsTest, DigestOfAProxyOmitsItsCredentials) {
+  const auto hash_variable = [](std::string_view assignment) {
+    return EnvironmentDigests::hash_assignments({assignment}).format_text();
+  };
+  EXPECT_EQ(hash_variable("HTTPS_PROXY=http://user:p@ss@host:1"), hash_variable("HTTPS_PROXY=http://host:1"));
+  EXPECT_EQ(hash_variable("https_proxy=user:pass@host"), hash_variable("https_proxy=host"));
+  EXPECT_NE(hash_variable("HTTPS_PROXY=user:pass@host"), hash_variable("HTTPS_PROXY=user:pass@other"));
+  EXPECT_NE(hash_variable("IMAGE=a@digest"), hash_variable("IMAGE=b@digest"));
+}
+
 }  // namespace
 }  // namespace handoff
