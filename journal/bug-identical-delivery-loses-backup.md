@@ -18,5 +18,5 @@ the directory with the attempts of each rollback.
 
 **Cost:** 8 bytes of memory per result. After a restart of the collector, a rerun leaves a backup of the job's own earlier delivery.
 
-**Open:** In S3, the bytes are still lost if the identical export is aborted between its upload and its receipt, and the next export
-of that task has other bytes.
+**In S3,** the bytes were still lost if the identical export was aborted between its upload and its receipt. So its marker names such an upload before
+the completion, for one more request in an export that repeats bytes. `EarlierJobsBytesGetABackupAlthoughTheNextJobHasRepeatedThem` interrupts it at each step.

@@ -162,20 +162,15 @@ absl::Status abort_planned_uploads(Storage& storage, std::string_view results_ur
   if (!has_scheme(results_url, UrlScheme::kS3)) return absl::OkStatus();
   return run_until_error(records.size(), kConcurrentFileCount, [&](size_t index) {
     if (records[index].record.has_receipt()) return absl::OkStatus();
-    pb::ExportRecord marker;
-    HANDOFF_RETURN_IF_ERROR(read_message(storage, records[index].id.get_marker_url(results_url), &marker));
-    return abort_s3_export(storage, results_url, marker.intent());
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ExportIntent plan, read_marker(storage, results_url, records[index].id));
+    return abort_s3_export(storage, results_url, plan);
   });
 }
 
-absl::Status abort_backup_uploads(Storage& storage, std::string_view results_url, const ExportId& id) {
+absl::StatusOr<pb::ExportIntent> read_marker(Storage& storage, std::string_view results_url, const ExportId& id) {
   pb::ExportRecord marker;
   HANDOFF_RETURN_IF_ERROR(read_message(storage, id.get_marker_url(results_url), &marker));
-  pb::ExportIntent backups;
-  for (const pb::ExportIntent::Upload& upload : marker.intent().uploads()) {
-    if (upload.path().starts_with(kBackupDirectory)) *backups.add_uploads() = upload;
-  }
-  return abort_s3_export(storage, results_url, backups);
+  return std::move(*marker.mutable_intent());
 }
 
 absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids) {

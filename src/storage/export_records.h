@@ -92,8 +92,8 @@ inline bool is_interruption(const absl::Status& status) {
 absl::Status abort_planned_uploads(Storage& storage, std::string_view results_url,
                                    std::span<const StoredRecord> records);
 
-// Aborts only the copies to .handoff/replaced/ that the marker of the S3 export `id` names.
-absl::Status abort_backup_uploads(Storage& storage, std::string_view results_url, const ExportId& id);
+// The result is empty if the marker was removed.
+absl::StatusOr<pb::ExportIntent> read_marker(Storage& storage, std::string_view results_url, const ExportId& id);
 
 // Also removes their markers, and the directories that become empty.
 absl::Status remove_records(Storage& storage, std::string_view results_url, std::span<const ExportId> ids);

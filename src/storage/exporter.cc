@@ -73,6 +73,17 @@ class ExportProcedure {
  private:
   std::string get_record_url() const { return context_.id.get_record_url(context_.results_url); }
 
+  // The marker of an aborted S3 export has what that has found out after its intent. Aborts the uploads of its backups.
+  absl::Status apply_marker(const ExportId& id) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ExportIntent plan, read_marker(context_.storage, context_.results_url, id));
+    pb::ExportIntent backups;
+    for (const pb::ExportIntent::Upload& upload : plan.uploads()) {
+      if (upload.path().starts_with(kBackupDirectory)) *backups.add_uploads() = upload;
+      if (upload.is_repetition()) context_.repeated_upload_paths.insert(upload.path());
+    }
+    return abort_s3_export(context_.storage, context_.results_url, backups);
+  }
+
   // Returns the exports whose records are obsolete once this one has its receipt: aborted ones, which would make the
   // next submit wait for a lease, and those of earlier epochs, which a manifest has.
   absl::StatusOr<std::vector<ExportId>> abort_predecessors() {
@@ -84,8 +95,7 @@ class ExportProcedure {
     std::vector<ExportId> obsolete_ids;
     for (const auto& [id, record] : records) {
       if (record.has_intent() || id.epoch < context_.id.epoch) obsolete_ids.push_back(id);
-      if (record.has_intent() && is_s3_)
-        HANDOFF_RETURN_IF_ERROR(abort_backup_uploads(context_.storage, context_.results_url, id));
+      if (record.has_intent() && is_s3_) HANDOFF_RETURN_IF_ERROR(apply_marker(id));
       if (id.epoch != context_.id.epoch || !context_.is_own_record(record)) continue;
       for (const pb::ExportReceipt::Result& result : record.receipt().results()) {
         if (!result.is_repetition()) context_.own_versions.emplace(result.path(), result.version());

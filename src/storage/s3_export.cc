@@ -114,6 +114,7 @@ class S3Export final : public StagedExport {
     ObjectInfo occupant;
     std::string url;        // Empty if no copy remains to be made.
     std::string taken_url;  // That of the last copy which was aborted.
+    bool has_equal_bytes = false;
   };
 
   std::string get_url(std::string_view path) const { return join_url(context_.results_url, path); }
@@ -210,7 +211,7 @@ class S3Export final : public StagedExport {
   absl::Status plan_backup(Backup* backup) const {
     const ObjectInfo& occupant = backup->occupant;
     // In SeaweedFS, an object whose completion has raced with its abort cannot even be read.
-    if (!context_.own_uploads.empty()) {
+    if (!context_.own_uploads.empty() && !context_.repeated_upload_paths.contains(occupant.name)) {
       HANDOFF_ASSIGN_OR_RETURN(const std::string token, read_upload_token(client_, get_url(occupant.name)));
       if (context_.own_uploads.contains({occupant.name, token})) {
         add_repeated_path(occupant.name);
@@ -222,6 +223,7 @@ class S3Export final : public StagedExport {
       HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest,
                                hash_stored_result(context_.storage, context_.results_url, {occupant.name}));
       if (digest == object->member.digest) {
+        backup->has_equal_bytes = true;
         add_repeated_path(occupant.name);
         return absl::OkStatus();
       }
@@ -254,8 +256,14 @@ class S3Export final : public StagedExport {
         backups[index].url.clear();
         return plan_backup(&backups[index]);
       }));
+      bool has_repetition = false;
+      for (const Backup& backup : backups) {
+        if (!backup.has_equal_bytes) continue;
+        has_repetition = true;
+        plan_->mutable_uploads(find_object(backup.occupant.name) - objects_.data())->set_is_repetition(true);
+      }
       std::erase_if(backups, is_done);
-      if (backups.empty()) return absl::OkStatus();
+      if (backups.empty() && !has_repetition) return absl::OkStatus();
       for (const Backup& backup : backups) {
         for (pb::ExportIntent* uploads : {plan_, intent_})
           uploads->add_uploads()->set_path(backup.url.substr(context_.results_url.size()));
@@ -319,7 +327,7 @@ class S3Export final : public StagedExport {
   S3Client& client_;
   pb::ExportIntent* plan_ = nullptr;
   pb::ExportIntent* intent_ = nullptr;
-  std::vector<Object> objects_;  // Sorted by path.
+  std::vector<Object> objects_;  // Sorted by path, like the first uploads of `plan_`.
 };
 
 }  // namespace

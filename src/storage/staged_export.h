@@ -22,6 +22,8 @@ struct ExportContext {
   std::set<std::pair<std::string, std::string>> own_versions;
   // The path and the token of each S3 upload of this job's aborted exports, which may have completed.
   std::set<std::pair<std::string, std::string>> own_uploads;
+  // The paths of those that have replaced equal bytes without a backup.
+  std::set<std::string> repeated_upload_paths;
 
   FileDigest get_digest(size_t result_index) const;
   // Returns kDataLoss unless the replica has its digest. Leaves its descriptor at offset 0.

@@ -196,6 +196,23 @@ TEST_P(FencingTest, ExportThatIsPausedDuringADeletionNeverReplacesTheNextJobsRes
   }
 }
 
+// The first export of the second job ends after any step, or finishes.
+TEST_P(FencingTest, EarlierJobsBytesGetABackupAlthoughTheNextJobHasRepeatedThem) {
+  lease_us_ = 0;
+  const std::string root_url = url_;
+  bool was_paused = true;
+  for (int step_index = 0; was_paused; ++step_index) {
+    SCOPED_TRACE(step_index);
+    url_ = fmt::format("{}{}/", root_url, step_index);
+    ASSERT_OK(export_result({.contents = "equal", .job_token = "first"}));
+    const auto export_rerun = [&] { EXPECT_OK(export_result({.epoch = 2, .sequence = 2, .contents = "other"})); };
+    was_paused = interrupt_export({.epoch = 2, .contents = "equal"}, step_index, export_rerun);
+    if (!was_paused) export_rerun();
+    EXPECT_EQ(get_value(storage_->read_object(url_ + "task/out")), "other");
+    EXPECT_THAT(read_backups(), Contains("equal"));
+  }
+}
+
 class DeletionTest : public FencingTest {
  protected:
   void SetUp() override {
