@@ -1,6 +1,13 @@
 #include "runtime/disturbance_check.h"
 
 #include <fmt/format.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/file_close.h"
+#include "base/random.h"
 
 namespace handoff::worker {
 namespace {
@@ -17,13 +24,36 @@ constexpr TimeUs kSignalPollIntervalUs = 10 * kMillisecond;
 // sync of the file system would cost more than the attempt.
 constexpr TimeUs kMinAgeForSyncUs = 30 * kSecond;
 
+bool has_server_quota(const std::string& path) {
+  // NFS, FUSE, Lustre, GPFS, BeeGFS, CephFS, SMB2 and CIFS.
+  constexpr uint32_t kTypes[] = {0x6969,     0x65735546, 0x0bd00bd0, 0x47504653,
+                                 0x19830326, 0x00c36400, 0xfe534d42, 0xff534d42};
+  struct statfs status;
+  return ::statfs(path.c_str(), &status) == 0 && std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) > 0;
+}
+
+// A quota that a file server enforces shows only in a failed write. See journal/bug-server-quota-truncates-output.md.
+bool is_server_quota_exhausted(const Sandbox& sandbox) {
+  if (!has_server_quota(sandbox.path)) return false;
+  // The server may compress zeros to nothing.
+  static const std::string kProbeBytes = generate_random_hex(32 << 10);
+  const std::string path = sandbox.path + "/quota-probe";
+  absl::StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+  absl::Status status = file.ok() ? write_all(file->get(), kProbeBytes) : file.status();
+  if (file.ok()) {
+    status.Update(close_file(*std::move(file)));
+    ::unlink(path.c_str());
+  }
+  return get_errno(status) == ENOSPC || get_errno(status) == EDQUOT;
+}
+
 }  // namespace
 
 void DisturbanceCheck::check_exit(Sandbox& sandbox, bool has_terminated_process, pb::AttemptExit& exit) const {
   const bool succeeded = exit.outcome() == pb::OUTCOME_SUCCEEDED;
   if (succeeded) {
     free_space_.measure_bytes();
-    if (free_space_.was_exhausted_since(sandbox.started_at_us)) {
+    if (free_space_.was_exhausted_since(sandbox.started_at_us) || is_server_quota_exhausted(sandbox)) {
       exit.set_outcome(pb::OUTCOME_DISK_FULL);
       exit.set_was_file_system_full(true);
       exit.set_message("the command exited with code 0, but the worker's file system was full while it ran");
