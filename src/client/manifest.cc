@@ -4,6 +4,7 @@
 //   counts, unless a later one lies in that path. It is outdated if the digest of an ancestor has a higher REVISION.
 // - `versions`, `refuted`: Each HASH combines the version of a result with the size and checksum that it had then. A
 //   version covers the inode, size, modification time and change time of each entry. `refuted` revokes a hash.
+//   Other hashes combine the fingerprint of a file:// import with a change time of its source; see import_check.cc.
 // - `digest`: Covers the declared outputs of a task that a result descends from, and precedes that result. REVISION
 //   exceeds every earlier one, unless the line only repeats a `checked_digest` or records a rejected rerun with DIGEST
 //   0. A DIGEST of 0 is unknown. A task's logs have a line of their own, under a hash of its FINGERPRINT.

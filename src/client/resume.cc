@@ -11,6 +11,7 @@
 #include "client/definition_log.h"
 #include "client/external_checks.h"
 #include "client/external_fingerprints.h"
+#include "client/import_check.h"
 #include "client/input_layouts.h"
 #include "client/metadata_calls.h"
 #include "client/result_directory.h"
@@ -142,6 +143,11 @@ absl::StatusOr<ResumedJob> plan_resume(CompiledJob job, ResultStore& store, Mani
                      .definition_change_counts = plan.count_definition_changes(),
                      .version_lines = inventory.format_version_lines()};
   resumed.declarations = std::move(declarations);
+  if (options.verifies_results) {
+    const ImportReads reads = options.reads_all_results ? ImportReads::kAll : ImportReads::kChanged;
+    HANDOFF_ASSIGN_OR_RETURN(const std::string import_line, check_imported_files(graph, *manifest, reads));
+    resumed.version_lines += import_line;
+  }
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
@@ -259,11 +265,13 @@ absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStor
   HANDOFF_RETURN_IF_ERROR(check_entries_chosen(resumed.declarations.undecided_entries));
   HANDOFF_RETURN_IF_ERROR(
       store.append_definitions(format_definitions(*resumed.job.graph, !resumed.declarations.lines.empty())));
+  HANDOFF_ASSIGN_OR_RETURN(const std::string import_line,
+                           check_imported_files(*resumed.job.graph, *manifest, ImportReads::kNone));
   const uint64_t planned_revision = manifest->revision;
   const int64_t now_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   const pb::OutsideState state = list_outside_state(resumed.job.graph->get_data());
   return store.append_lines(manifest, [&] {
-    std::string lines = format_choice_lines(resumed.choices, *manifest) + resumed.declarations.lines +
+    std::string lines = format_choice_lines(resumed.choices, *manifest) + resumed.declarations.lines + import_line +
                         format_layout_lines(resumed.job, *manifest) +
                         manifest->outside.format_submit_lines(token, now_ns, state) + resumed.held_environment_line +
                         format_supplied_lines(token, resumed.supplied_tasks);

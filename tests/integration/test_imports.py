@@ -87,6 +87,30 @@ def test_resume_runs_only_what_descends_from_a_replaced_source(bucket: Bucket, c
     assert bucket.list_keys("scratch") == []
 
 
+def test_resume_refuses_a_file_with_other_bytes_and_the_same_version(
+    cluster: Cluster, results: Path, tmp_path: Path
+) -> None:
+    source = tmp_path / "A.fq"
+
+    def replace_source(text: str) -> None:
+        (tmp_path / "new").write_text(text)
+        os.utime(tmp_path / "new", (1e9, 1e9))
+        (tmp_path / "new").rename(source)
+
+    replace_source("AAAA")
+    arguments = ("run", cluster.write_job(make_job(f"file://{tmp_path}/{{sample}}.fq", ["A"])), "--results", results)
+    cluster.run(*arguments)
+    replace_source("CCCC")
+    assert f"such as {source}, have other bytes" in cluster.run(*arguments, "--resume", exit_code=2).stderr
+    replace_source("AAAA")
+    assert " 0 remain" in cluster.run(*arguments, "--resume").stderr
+    replace_source("CCCC")
+    cluster.run(*arguments, "--resume", "--verify", exit_code=2)
+    source.touch()
+    cluster.run(*arguments, "--resume")
+    assert read_tree(results) == {"align/A/bam": "CCCC"}
+
+
 def test_many_sources_in_one_directory_are_found_in_its_listing(bucket: Bucket, tmp_path: Path, results: Path) -> None:
     samples = [f"S {index}" for index in range(300)]
     for sample in samples:

@@ -17,17 +17,6 @@ constexpr int kMaxDigestsPerReply = 32768;
 // Bounds the size of a journal record. A collector compares only that many results with the scheduler's.
 constexpr int kMaxResultHashCount = 4 << 20;
 
-// `get_content` takes an index among the outputs of a task. The digest is never 0.
-template <typename Function>
-uint64_t hash_outputs(uint32_t first_index, uint32_t end_index, const Function& get_content) {
-  uint64_t digest = 0;
-  for (uint32_t index = first_index; index < end_index; ++index) {
-    const ObjectContent content = get_content(index);
-    digest = mix_bits(digest + content.checksum.low) + content.checksum.high;
-  }
-  return digest | 1;
-}
-
 // Returns how many outputs the digest of `task` covers. Up to release 0.4.0, those included the logs if a task read
 // one, and the manifest of a job from such a release may have that digest already.
 uint32_t count_digest_outputs(const JobGraph& graph, TaskIndex task) {

@@ -1,0 +1,23 @@
+// Finds a file:// import that has other bytes than an earlier job read, although its version, which covers only the
+// size and the modification time, is the same. See journal/bug-import-with-same-time-keeps-stale-result.md.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "client/manifest.h"
+#include "job/job_graph.h"
+
+namespace handoff {
+
+enum class ImportReads {
+  kNone,     // For a job that keeps no result.
+  kChanged,  // Each file whose change time differs from the recorded ones.
+  kAll,
+};
+
+// Compares the files that `reads` selects with the digests of their imports in `manifest`, and returns
+// kFailedPrecondition if one differs. Otherwise returns the manifest line that records the new change times.
+absl::StatusOr<std::string> check_imported_files(const JobGraph& graph, const Manifest& manifest, ImportReads reads);
+
+}  // namespace handoff
