@@ -22,3 +22,15 @@ completion is repeated without it if the key has no object.
   its uploads asks for escapes. Asking always would break blanks and plus signs in SeaweedFS, which confirms the parameter without escaping.
   Test: `test_keys_with_control_characters_are_removed`.
 - A backup in S3 lost the metadata, and thereby links and executable bits. It now copies both, for one more request. Test: `BackupKeepsLinksAndExecutableBits`.
+
+## Cost of an export, with the [second check of the epoch](bug-deleted-url-repeats-epoch.md)
+
+500 tasks with one small result each, on two local workers. The times are from three alternating runs on 32 cores with a load average of 50,
+so they show no difference beyond the noise.
+
+| | Release 0.6.0 | With these fixes |
+|---|--:|--:|
+| Requests to MinIO | 5,661 | 6,669 |
+| Requests of an unchanged resume | 25 | 28 |
+| Time on MinIO, s | 3.14, 2.81, 2.12 | 3.05, 2.36, 2.31 |
+| Time with `file://`, s | 1.32, 0.83, 0.91 | 0.85, 0.89, 1.14 |
