@@ -36,7 +36,7 @@ void propagate_staleness(State& state, Job& job, TaskIndex origin) {
       update_availability(state, job, output);
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
         if (!job.get_row(consumer).has_committed() || job.tasks[consumer].has_stale_ancestor == is_outdated) continue;
-        if (!is_outdated && has_outdated_producer(state, job, consumer)) continue;
+        if (has_final_skip(job, consumer) || (!is_outdated && has_outdated_producer(state, job, consumer))) continue;
         job.tasks[consumer].has_stale_ancestor = is_outdated;
         stack.push_back(consumer);
       }
@@ -51,6 +51,7 @@ bool has_unsaved_output(State& state, const Job& job, TaskIndex task) {
 
 // Handles a consumer that has read, or is reading, the old bytes of `input`.
 void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex input, bool keeps_commit) {
+  if (has_final_skip(job, consumer)) return;
   // This comes first, because no record changes a task with two attempts except to drop one.
   if (job.get_row(consumer).state == TaskState::kAssigned) revoke_all_attempts(state, job, consumer);
   TaskRow row = job.get_row(consumer);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include "base/populate.h"
 #include "plan/serial_order.h"
+#include "scheduler/core/replaceability.h"
 
 namespace handoff {
 namespace {
@@ -52,7 +53,8 @@ void derive_task(Job& job, TaskIndex task) {
       ++job.objects[input].hold_count;
       component.has_holds = true;
     }
-    if (job.counts.stale_task_count > 0 && row.has_committed() && !job.is_current(job.graph->get_producer(input))) {
+    if (job.counts.stale_task_count > 0 && row.has_committed() && !has_final_skip(job, task) &&
+        !job.is_current(job.graph->get_producer(input))) {
       entry.has_stale_ancestor = true;
     }
   }

@@ -38,7 +38,9 @@ bool is_needed_by_takeover(const Job& job, ObjectIndex object) {
 
 bool can_accept_other_bytes(const Job& job, ObjectIndex object) {
   const TaskIndex producer = job.graph->get_producer(object);
-  const auto is_final = [&](TaskIndex task) { return !job.can_rerun(task) && job.get_row(task).has_committed(); };
+  const auto is_final = [&](TaskIndex task) {
+    return !job.can_rerun(task) && job.get_row(task).has_committed() && !job.get_row(task).is_skipped();
+  };
   if (!job.can_rerun(producer)) return false;
   if (job.graph->get_expected_digest(producer) != 0 && !job.get_row(producer).is_partial) return false;
   return job.graph->get_settings(producer).rerun == RerunMode::kEquivalent || !has_descendant(job, object, is_final);

@@ -5,6 +5,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/missing_objects.h"
 #include "scheduler/core/preloads.h"
+#include "scheduler/core/replaceability.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
@@ -35,7 +36,8 @@ void abandon_object(State& state, Job& job, ObjectIndex object, const std::strin
 void fail_committed_consumers(State& state, Job& job, ObjectIndex object) {
   for (const TaskIndex consumer : job.graph->get_consumers(object)) {
     TaskRow row = job.get_row(consumer);
-    if (!row.has_committed() || row.is_stale || row.state == TaskState::kAssigned) continue;
+    if (!row.has_committed() || row.is_stale || row.state == TaskState::kAssigned || has_final_skip(job, consumer))
+      continue;
     row.is_stale = true;
     fail_task(state, job, consumer, row, "");
   }

@@ -18,17 +18,30 @@ bool must_reproduce_outputs(const Job& job, TaskIndex task) {
 
 std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs, bool includes_saving) {
   absl::flat_hash_set<TaskIndex> visited_tasks;
-  while (job.booking.has_never_task && !outputs.empty()) {
-    const ObjectIndex output = outputs.back();
-    outputs.pop_back();
+  std::vector<TaskIndex> skipped_tasks;
+  for (size_t index = 0; job.booking.has_never_task && index < outputs.size(); ++index) {
+    const ObjectIndex output = outputs[index];
     for (const TaskIndex consumer : job.graph->get_consumers(output)) {
       const TaskRow& row = job.get_row(consumer);
       if (includes_saving && row.state == TaskState::kSaving && !job.can_rerun(consumer)) return consumer;
       if (!row.has_committed()) continue;
+      if (has_final_skip(job, consumer)) {
+        if (visited_tasks.insert(consumer).second) skipped_tasks.push_back(consumer);
+        continue;
+      }
       if (!job.can_rerun(consumer)) return consumer;
       if (job.tasks[consumer].has_never_descendant && visited_tasks.insert(consumer).second)
         std::ranges::copy(job.get_outputs(consumer), std::back_inserter(outputs));
     }
+  }
+  if (skipped_tasks.empty()) return std::nullopt;
+  std::ranges::sort(outputs);
+  const auto stays_absent = [&](ObjectIndex input) {
+    return job.is_absent(input) && job.is_current(job.graph->get_producer(input)) &&
+           !std::ranges::binary_search(outputs, input);
+  };
+  for (const TaskIndex task : skipped_tasks) {
+    if (job.graph->find_absent_entry(task, stays_absent).empty()) return task;
   }
   return std::nullopt;
 }

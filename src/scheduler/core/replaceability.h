@@ -9,7 +9,13 @@
 
 namespace handoff {
 
-// Returns a finished task with rerun=never that has read any of `outputs`, or something that descends from them.
+// Whether `task` has rerun=never and is skipped. It has read nothing, so no rollback passes through it.
+inline bool has_final_skip(const Job& job, TaskIndex task) {
+  return job.get_row(task).is_skipped() && !job.can_rerun(task);
+}
+
+// Returns a finished task with rerun=never that has read any of `outputs`, or something that descends from them. A
+// skipped one counts only if each absent entry of its inputs may change with them.
 // With `includes_saving`, one in state kSaving counts too.
 std::optional<TaskIndex> find_never_descendant(const Job& job, std::vector<ObjectIndex> outputs,
                                                bool includes_saving = false);

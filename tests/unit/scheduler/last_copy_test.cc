@@ -350,6 +350,42 @@ TEST_F(LastCopyTest, HoldLastsForElapsedTimeWhateverTheTimeOfDay) {
   EXPECT_EQ(get_status().state(), "failed");
 }
 
+class SkippedNeverTaskTest : public LastCopyTest {
+ protected:
+  // `publish` is skipped for gate/pass, and then the rerun of `make` writes other bytes.
+  void change_bytes_after_skip(const std::string& gate_inputs) {
+    connect_worker(1, 2);
+    start_job(fmt::format(R"({{"name":"make","command":"true","outputs":["x"]}}
+{{"name":"gate","command":"true","inputs":[{}],"optional_outputs":["pass"]}}
+{{"name":"publish","command":"true","inputs":["make/x","gate/pass"],"rerun":"never"}}
+{{"name":"read","command":"true","cpus":8,"inputs":["make/x"]}})",
+                          gate_inputs));
+    finish_task(0, {99});
+    pb::WorkerMessage message;
+    to_proto(AttemptId{1, 1, 1}, message.mutable_attempt_finished()->mutable_id());
+    message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+    to_proto(kAbsentContent, message.mutable_attempt_finished()->add_outputs());
+    send_message(1, message);
+    advance_time(kSecond);
+    ASSERT_EQ(get_status().task_counts().skipped(), 1);
+    send_replica_lost(1, {1, 0, 1});
+    advance_time(kSecond);
+    send_attempt_succeeded(1, {1, 0, 2}, {100});
+    advance_time(kSecond);
+  }
+};
+
+TEST_F(SkippedNeverTaskTest, AcceptsOtherBytesThatDidNotCauseItsSkip) {
+  change_bytes_after_skip("");
+  expect_intact_job();
+  EXPECT_EQ(get_status().task_counts().skipped(), 1);
+}
+
+TEST_F(SkippedNeverTaskTest, RejectsOtherBytesFromWhichItsSkipDescends) {
+  change_bytes_after_skip(R"("make/x")");
+  EXPECT_THAT(get_status().errors(), Contains(HasSubstr("task publish, which has rerun=never")));
+}
+
 class SecondCopyTest : public LastCopyTest {
  protected:
   SecondCopyTest() { options_.protection_mode = ProtectionMode::kMachine; }
@@ -379,6 +415,36 @@ TEST_F(SecondCopyTest, DrainCopiesToAPeerWhileTheStoreDoesNotAnswer) {
   start_drain(1);
   ASSERT_THAT(fetches_[2], testing::SizeIs(1));
   EXPECT_FALSE(fetches_[2][0].is_cache());
+}
+
+TEST_F(SecondCopyTest, UploadWaitsForTheSpaceThatAHeldJobYields) {
+  add_worker(2);
+  start_job(R"({"hold_on_failure":"1h"}
+{"name":"make","command":"true","outputs":["x"],"disk":"600M"}
+{"name":"read","command":"false","inputs":["make/x"],"disk":"1K","retries":0})");
+  finish_task(0, {600'000'000}, 2);
+  send_attempt_finished(2, {1, 1, 1}, pb::OUTCOME_FAILED);
+  add_worker(1);
+  ASSERT_EQ(get_status().state(), "held");
+  const auto job = compile_json_lines(R"({"files":{"reads":"reads"}}
+{"name":"align","command":"true","inputs":["files/reads"],"disk":"1K"})",
+                                      {.known_contents = {{"reads", {500'000'000, {7, 1}}}}});
+  submit_job(job.value().graph);
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_upload()->set_job(2);
+  scheduler_->handle_client_request(kClientConnection, request);
+  advance_time(kSecond);
+  for (const uint64_t worker_id : {1, 2}) {
+    EXPECT_THAT(get_status(2).notes(), Contains(HasSubstr("waiting for the upload")));
+    ASSERT_THAT(fetches_[worker_id], testing::SizeIs(1));
+    pb::WorkerMessage message;
+    *message.mutable_fetch_finished()->mutable_id() = fetches_[worker_id][0].id();
+    message.mutable_fetch_finished()->set_fetch_id(fetches_[worker_id][0].fetch_id());
+    send_message(worker_id, message);
+    advance_time(kSecond);
+  }
+  EXPECT_THAT(get_status(2).notes(), Not(Contains(HasSubstr("waiting for the upload"))));
 }
 
 TEST_F(SecondCopyTest, WorkersOfOneMachineAreInOneZone) {
