@@ -230,6 +230,17 @@ void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
   SIMULATION_EXPECT(
       held_row.has_committed() && !held_row.is_stale && job.journaled.tasks[task].state == TaskState::kDone,
       "promise 1: {} adopts an unsaved or outdated commit", id);
+  if (held_job.has_final_skip(source)) {
+    job.attempts[task].at(kSkipAttempt).final_skip_task = task;
+    const auto is_absent = [&](ObjectIndex input) {
+      const TaskIndex producer = job.graph.get_producer(input);
+      return job.graph.get_settings(producer).is_upload ? job.graph.get_upload_content(input).is_absent
+                                                        : job.is_absent(input);
+    };
+    SIMULATION_EXPECT(!job.graph.find_absent_entry(task, is_absent).empty(),
+                      "promise 1: {} is adopted without an absent input", id);
+    return;
+  }
   for (const ObjectIndex input : job.graph.get_inputs(task)) {
     SIMULATION_EXPECT(attempt.inputs.contains(input), "promise 3: {} adopts a commit without object={}", id, input);
     // Only with rerun=equivalent does a commit outlive the bytes that it has read.

@@ -82,6 +82,12 @@ bool JobHistory::is_consistent(ObjectIndex object, const ObjectContent& content)
 }
 
 bool JobHistory::is_consistent(const AttemptHistory& attempt) {
+  if (attempt.final_skip_task) {
+    const auto stays_absent = [&](ObjectIndex input) {
+      return is_absent(input) && is_consistent(input, get_content(input));
+    };
+    return !graph.find_absent_entry(*attempt.final_skip_task, stays_absent).empty();
+  }
   if (!consistency_cache_.contains(&attempt)) {
     consistency_cache_[&attempt] =
         !attempt.has_superseded_presence && std::ranges::all_of(attempt.inputs, [&](const auto& input) {

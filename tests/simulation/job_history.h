@@ -24,8 +24,9 @@ struct AttemptHistory {
   bool has_failed = false;  // By its own exit code.
   TimeUs exit_time = 0;
   bool is_committed = false;
-  bool has_worker_fault = false;         // Its worker process has ended, or could not store its outputs.
-  bool has_superseded_presence = false;  // A producer has since changed which of its outputs are present.
+  bool has_worker_fault = false;             // Its worker process has ended, or could not store its outputs.
+  bool has_superseded_presence = false;      // A producer has since changed which of its outputs are present.
+  std::optional<TaskIndex> final_skip_task;  // Set for the skip of a task with rerun=never, which outlasts rollbacks.
 };
 
 struct JobHistory {
@@ -51,6 +52,9 @@ struct JobHistory {
   }
   // Null if the attempt has not started.
   AttemptHistory* find_attempt(TaskIndex task, uint32_t attempt);
+  bool has_final_skip(TaskIndex task) const {
+    return get_rerun_mode(task) == RerunMode::kNever && journaled.tasks[task].is_skipped();
+  }
   bool is_dropped(const AttemptId& id) const { return dropped_attempts.contains({id.task, id.attempt}); }
   std::vector<ObjectIndex> list_outputs(TaskIndex task) const;
 

@@ -136,7 +136,8 @@ bool PromiseChecker::is_irreplaceable(const JobHistory& job, ObjectIndex object)
   is_descendant[producer] = true;
   for (const TaskIndex task : job.graph.get_topological_order()) {
     const auto is_derived = [&](ObjectIndex input) -> bool { return is_descendant[job.graph.get_producer(input)]; };
-    if (!job.journaled.tasks[task].has_committed() || std::ranges::none_of(job.graph.get_inputs(task), is_derived))
+    if (!job.journaled.tasks[task].has_committed() || job.has_final_skip(task) ||
+        std::ranges::none_of(job.graph.get_inputs(task), is_derived))
       continue;
     if (job.get_rerun_mode(task) == RerunMode::kNever) return true;
     is_descendant[task] = true;
@@ -172,6 +173,11 @@ bool PromiseChecker::contradicts_never_task(const JobHistory& job, TaskIndex tas
   for (const TaskIndex other : job.graph.get_topological_order()) {
     if (!job.journaled.tasks[other].has_committed() ||
         std::ranges::none_of(job.graph.get_inputs(other), [&](ObjectIndex input) -> bool { return is_changed[input]; }))
+      continue;
+    const auto stays_absent = [&](ObjectIndex input) { return job.is_absent(input) && !is_changed[input]; };
+    // During another rollback, an absent input may be about to change.
+    if (job.has_final_skip(other) && !job.graph.find_absent_entry(other, stays_absent).empty() &&
+        std::ranges::none_of(job.journaled.tasks, &TaskRow::is_stale))
       continue;
     if (job.get_rerun_mode(other) == RerunMode::kNever) return true;
     for (const ObjectIndex output : job.graph.get_outputs(other)) is_changed[output] = true;

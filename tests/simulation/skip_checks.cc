@@ -50,6 +50,7 @@ void PromiseChecker::apply_skip(JobHistory& job, TaskIndex task, const TaskRow& 
                     "job={} task={} is skipped although each entry of its inputs has an output", id.job, task);
   SIMULATION_EXPECT(job.journaled.tasks[task].attempt_count == previous.attempt_count,
                     "the skip of job={} task={} counts as an attempt", id.job, task);
+  if (job.has_final_skip(task)) skip.final_skip_task = task;
   check_inputs(id);
   check_committed_bytes(job, id);
   job.skipped_tasks.insert(task);
@@ -69,6 +70,7 @@ void PromiseChecker::check_presence_change(JobHistory& job, const pb::TaskRecord
   if (!has_changed) return;
   for (const ObjectIndex output : present_outputs) {
     for (const TaskIndex consumer : job.graph.get_consumers(output)) {
+      if (job.has_final_skip(consumer)) continue;  // JobHistory::is_consistent checks that it still has a cause.
       const TaskRow& row = job.journaled.tasks[consumer];
       SIMULATION_EXPECT(
           (row.committed_attempt == 0 || row.is_stale) && (row.state != TaskState::kAssigned || row.is_revoked),
