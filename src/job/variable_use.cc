@@ -51,10 +51,11 @@ bool is_environment_lookup(std::string_view before, std::string_view after) {
   const std::string_view prefix = remove_trailing_characters(before, kQuotesAndBlanks);
   const auto is_accessor = [&](std::string_view accessor) {
     if (!prefix.ends_with(accessor)) return false;
-    // A path such as "conda-env.lane" or "/env.lane" is no lookup.
+    // Neither "pytest -v lane" nor a path such as "conda-env.lane" or "/env.lane" is a lookup.
     const std::string_view rest = prefix.substr(0, prefix.size() - accessor.size());
-    return accessor != "env." || rest.empty() ||
-           !(is_word_character(rest.back()) || "/-"sv.find(rest.back()) != rest.npos);
+    if (rest.empty()) return true;
+    return !(is_word_character(accessor[0]) && is_word_character(rest.back())) &&
+           (accessor != "env." || "/-"sv.find(rest.back()) == rest.npos);
   };
   after.remove_prefix(std::min(after.size(), after.find_first_not_of(kQuotesAndBlanks)));
   return std::ranges::any_of(kAccessors, is_accessor) || after.starts_with("in ENVIRON") ||
@@ -103,7 +104,7 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
   if (words.size() >= 2 && words[0] == "function") words.erase(words.begin(), words.begin() + 2);
   std::erase_if(words, [](const std::string& word) {
     return word.find('=') != word.npos || is_one_of(word, {"do", "then", "else", "if", "elif", "while", "until", "!",
-                                                           "{", "time", "builtin", "command"});
+                                                           "{", "time", "builtin", "command", "env"});
   });
 
   // An assigned value without quotes or parentheses ends at a blank.
@@ -121,7 +122,8 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
   if (is_one_of(words[0], {"for", "select"})) return select_kind(words.size() == 1 && !reads_own_value);
   if (after.starts_with('=')) {
     if (words.back() == "-v") return select_kind(!reads_own_value, AssignmentKind::kForCommand);
-    return select_kind(!reads_own_value && is_one_of(words[0], {"local", "export", "declare", "typeset", "readonly"}));
+    return select_kind(!reads_own_value &&
+                       is_one_of(words[0], {"local", "export", "declare", "typeset", "readonly", "let"}));
   }
   // The name of a file or a prompt is no variable.
   if (words.back().find_first_of("<>") != std::string::npos || is_one_of(words.back(), {"-p", "-d", "-u"}))

@@ -47,13 +47,14 @@ TEST(VariableUseTest, LookupWithoutDollarSignIsUse) {
         R"(awk '"lane" in ENVIRON')", R"x(python3 -c "os.getenv('lane', 1)")x",
         "python3 <<E\nos.environ.get( 'lane')\nE", "perl -e 'print $ENV{lane}'", R"(Rscript -e 'Sys.getenv("lane")')",
         "jq -n env.lane", "printenv lane", "[[ -v lane ]]", "test ! -v lane", "echo $((2 * lane))",
-        "lane=1 true; printenv lane"}) {
+        "lane=1 true; printenv lane", "env lane=1 true; printenv lane", "env lane=1 echo $((lane))"}) {
     EXPECT_EQ(find_use(script), VariableUse::kWithDefault) << script;
   }
   for (const std::string script :
        {R"(python3 -c 'table["lane"] = os.environ["sample"]')", "grep -v lane", "cat conda-env.lane",
         "export lane=1; printenv lane", "lane=1 perl -e 'print $ENV{lane}'", R"x(lane=1 python3 -c "getenv('lane')")x",
-        "lane=1; echo $((lane + 1))", "echo $((1 + 1)) lane", "echo $(( $(grep -c lane f) + 1 ))"}) {
+        "lane=1; echo $((lane + 1))", "pytest -v lane", "let lane=7; echo $((lane * 2))",
+        "env lane=1 perl -e 'print $ENV{lane}'", "echo $((1 + 1)) lane", "echo $(( $(grep -c lane f) + 1 ))"}) {
     EXPECT_EQ(find_use(script), VariableUse::kNone) << script;
   }
 }
