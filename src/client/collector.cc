@@ -321,7 +321,7 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
   HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
   if ((status.state() == "finished" && status.rerun_count() + status.adopted_task_count() > 0) ||
-      (status.state() == "failed" && status.rerun_count() > 0))
+      ((status.state() == "failed" || is_job_held(status)) && status.rerun_count() > 0))
     HANDOFF_RETURN_IF_ERROR(renew_rerun_records(client, binding.job, **directory));
   HANDOFF_RETURN_IF_ERROR(check_recorder.finish_recording());
   return status;

@@ -85,6 +85,40 @@ def test_result_that_a_rollback_repeats_stays_current_in_a_failed_job(start_clus
     assert [line.split(":")[0] for line in list_remaining_tasks(cluster, command).splitlines()] == ["last"]
 
 
+UNCHANGED_RESULTS_JOB = """
+hold_on_failure = "1h"
+external = {}
+tasks.split = { outputs = ["chunk", "count"], results = "count", command = 'date +%N > out/chunk; echo 9 > out/count' }
+tasks.report = { inputs = "split/count", outputs = "o", results = "o", command = "cp in/split/count out/o" }
+
+[tasks.call]
+inputs = "split/chunk"
+outputs = "o"
+results = "o"
+retries = 0
+command = '''WAIT; test -e ROOT/fixed; cp in/split/chunk out/o'''
+"""
+
+
+def test_takeover_adopts_a_rerun_that_has_changed_no_delivered_result(start_cluster, results, tmp_path):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "2s"])
+    text = UNCHANGED_RESULTS_JOB.replace("ROOT", str(tmp_path))
+    job = cluster.write_job(text.replace("WAIT", make_wait_command(tmp_path / "gate")))
+    command = ["run", job, "--results", results, "--resume"]
+    client = cluster.spawn("run", *command)
+    wait_until(lambda: (results / "report/o").exists() and cluster.get_status(1)["delivered_result_count"] == 2)
+    (worker,) = cluster.workers.values()
+    worker.kill()
+    cluster.start_worker()
+    wait_until(lambda: cluster.get_status(1)["rerun_count"] > 0)
+    (tmp_path / "gate").touch()
+    assert client.wait(TIMEOUT_SECONDS) == 1
+    (tmp_path / "fixed").touch()
+    cluster.run(*command)
+    assert cluster.get_status(2)["attempt_count"] == 1
+    assert list_remaining_tasks(cluster, command) == ""
+
+
 @pytest.fixture
 def blocked_resume(cluster, results, tmp_path):
     """Returns the command and the process of a resume that keeps align/bam, and whose task waits for the gate."""

@@ -123,6 +123,12 @@ void fail_pending_descendants(State& state, Job& job, TaskIndex task) {
   }
 }
 
+// The results of a job that fails in mid-rollback, or without reproducing an output, may mix versions.
+bool has_consistent_reruns(const Job& job) {
+  return job.counts.rerun_count > 0 && job.counts.stale_task_count == 0 &&
+         job.totals.unreproduced_fingerprints().empty();
+}
+
 bool has_renewable_results(const pb::JobTotals& totals) {
   return !totals.equivalent_result_hashes().empty() ||
          std::ranges::any_of(totals.result_hashes(), [](uint64_t hash) { return (hash & kRerunResultBit) != 0; });
@@ -249,7 +255,12 @@ void add_check_digests(const Job& job, const std::vector<TaskIndex>& checks, pb:
 }
 
 void list_deliveries(const Job& job, pb::ClientReply* reply) {
-  const pb::JobTotals& totals = job.journaled.totals;
+  pb::JobTotals held_totals;  // A held job has its rows, and no final totals yet.
+  const bool is_held = job.is_live() && job.is_held();
+  if (is_held && has_consistent_reruns(job)) add_result_hashes(job, &held_totals);
+  // The directory may have an earlier attempt of such a result, whose digest a takeover with another `rerun` needs.
+  if (!held_totals.equivalent_result_hashes().empty()) held_totals.Clear();
+  const pb::JobTotals& totals = is_held ? held_totals : job.journaled.totals;
   *reply->mutable_result_hashes() = totals.result_hashes();
   *reply->mutable_equivalent_result_hashes() = totals.equivalent_result_hashes();
   if (job.graph == nullptr) return;
@@ -272,9 +283,7 @@ void list_deliveries(const Job& job, pb::ClientReply* reply) {
 
 void record_final_digests(State& state, Job& job, bool is_finished) {
   pb::JobTotals& totals = state.change_totals(job);
-  // The results of a job that fails in mid-rollback, or without reproducing an output, may mix versions.
-  const bool is_consistent = job.counts.stale_task_count == 0 && totals.unreproduced_fingerprints().empty();
-  if (is_finished || (job.counts.rerun_count > 0 && is_consistent)) add_result_hashes(job, &totals);
+  if (is_finished || has_consistent_reruns(job)) add_result_hashes(job, &totals);
   if (!job.graph->get_checks().empty() || has_renewable_results(totals)) {
     for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
       const bool is_current = has_current_commit(job, task);
