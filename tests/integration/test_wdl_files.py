@@ -256,3 +256,95 @@ def test_string_output_with_the_path_of_a_file_output(tmp_path):
     text = 'version 1.1\ntask main { command <<< touch a >>> output { File out = "a"  String path = out } }'
     outputs = run_workflow(tmp_path, text)
     assert outputs["main.path"] == outputs["main.out"]
+
+
+@pytest.mark.parametrize("is_absolute", [False, True])
+def test_private_declaration_names_the_file_that_the_command_writes(tmp_path, is_absolute):
+    write_files(tmp_path, {"out/S1.vcf": "stale"})
+    text = f"""version 1.0
+        task main {{
+          String directory = "{tmp_path / "out" if is_absolute else "out"}"
+          File path = "~{{directory}}/S1.vcf"
+          command <<< mkdir -p ~{{directory}}; echo computed > ~{{directory}}/S1.vcf >>>
+          output {{ File vcf = path }}
+        }}"""
+    assert Path(run_workflow(tmp_path, text)["main.vcf"]).read_text() == "computed\n"
+
+
+@pytest.mark.parametrize("source", ["reads", "data/reads", "URL/a%20b"])
+def test_private_declaration_stages_the_index_of_an_input(tmp_path, serve_objects, source):
+    write_files(tmp_path, {"reads": "", "reads.idx": "index", "data/reads": "", "data/reads.idx": "index"})
+    url = serve_objects({"/a%20b": "", "/a%20b.idx": "index"})
+    text = """version 1.1
+        task main {
+          input { File reads }
+          String prefix = reads
+          File index = prefix + ".idx"
+          command <<< cat '~{index}' >>>
+          output { String text = read_string(stdout()) }
+        }"""
+    assert run_workflow(tmp_path, text, {"main.reads": source.replace("URL", url)}) == {"main.text": "index"}
+
+
+def test_private_declaration_selects_one_of_two_queries(tmp_path, serve_objects):
+    url = serve_objects({"/ref.fa": "latest", "/ref.fa?version=2": "pinned"})
+    text = """version 1.1
+        task main {
+          input { File latest  File? pinned }
+          File selected = select_first([pinned, latest])
+          command <<< cat ~{selected} >>>
+          output { String text = read_string(stdout()) }
+        }"""
+    inputs = {"main.latest": f"{url}/ref.fa", "main.pinned": f"{url}/ref.fa?version=2"}
+    assert run_workflow(tmp_path, text, inputs) == {"main.text": "pinned"}
+
+
+@pytest.mark.parametrize(
+    ("files", "expected_siblings"),
+    [
+        ('"tumor/t1", "normal/n1", "tumor/t2", "top"', ["t1", "t2"]),
+        ('first, second, "top"', ["a.bam"]),
+        ('first, second, "a.bai"', ["a.bai", "a.bam"]),
+        ('first, second, "a.bai", "b.bai"', ["a.bam"]),
+    ],
+)
+def test_directories_of_a_call_stay_apart(tmp_path, files, expected_siblings):
+    write_files(tmp_path, {"first/a.bam": "", "second/b.bam": ""})
+    text = f"""version 1.1 {TASKS}
+        task split {{
+          input {{ File first = "first/a.bam"  File second = "second/b.bam" }}
+          command <<< mkdir tumor normal; touch tumor/t1 tumor/t2 normal/n1 top a.bai b.bai >>>
+          output {{ Array[File] files = [{files}] }}
+        }}
+        workflow main {{
+          call split
+          call read {{ input: files = split.files }}
+          output {{ Array[String] siblings = read.siblings }}
+        }}"""
+    assert run_workflow(tmp_path, text) == {"main.siblings": expected_siblings}
+
+
+def test_outputs_with_unusual_names_are_distinct_files(tmp_path):
+    text = """version 1.1
+        task main {
+          command <<< mkdir _; echo 1; echo 2 > _/stdout; echo 3 > 'a{b,c}.txt' >>>
+          output { Array[File] files = flatten([[stdout(), "_/stdout"], glob("a{b,c}.*")]) }
+        }"""
+    assert [Path(path).read_text() for path in run_workflow(tmp_path, text)["main.files"]] == ["1\n", "2\n", "3\n"]
+
+
+@pytest.mark.parametrize("separator", [r"\\n", "#", "+", "["])
+def test_path_without_extension_is_translated_before_any_separator(tmp_path, separator):
+    text = f"""version 1.1
+        task count {{ command <<< echo 7 >>> output {{ File counts = stdout() }} }}
+        task merge {{
+          input {{ String paths }}
+          command <<< set -e; printf '~{{paths}}' | tr '#+[' '   ' | xargs cat >>>
+          output {{ Array[String] lines = read_lines(stdout()) }}
+        }}
+        workflow main {{
+          scatter (i in [1, 2]) {{ call count }}
+          call merge {{ input: paths = sep("{separator}", count.counts) }}
+          output {{ Array[String] lines = merge.lines }}
+        }}"""
+    assert run_workflow(tmp_path, text) == {"main.lines": ["7", "7"]}

@@ -24,7 +24,7 @@ from handoff.wdl.messages import (
     read_message,
     write_record,
 )
-from handoff.wdl.paths import is_url, make_absolute
+from handoff.wdl.paths import is_relative, is_url, make_absolute
 from handoff.wdl.sandbox import Sandbox, describe_errors, is_within
 from handoff.wdl.terms import WorkflowError, WrittenFile, contains_files, list_paths, make_environment
 from handoff.wdl.values import select_float_format
@@ -100,19 +100,26 @@ class _TaskFiles(FileAccess):
         return path
 
 
-def _merge_directories(files: list[StoredFile], directory: str) -> list[StoredFile]:
-    """Moves the locations of `files` to `directory`. Those of one directory stay together if a name is taken there."""
-    names_by_directory: dict[str, set[str]] = {directory: set()}
+def _join_indexed_inputs(files: list[StoredFile], directory: str) -> list[StoredFile]:
+    """Moves the inputs that a call passes on to its stable `directory`, if it has written an index for one there.
+
+    Two input directories are never merged, and no name is replaced.
+    """
+    names_by_directory: dict[str, set[str]] = {}
     for file in files:
         names_by_directory.setdefault(os.path.dirname(file.location), set()).add(os.path.basename(file.location))
-    merged_directories, merged_names = set(), set[str]()
-    for original_directory, names in names_by_directory.items():
-        if merged_names.isdisjoint(names):
-            merged_directories.add(original_directory)
-            merged_names |= names
+    own_names = names_by_directory.get(directory, set())
+    indexed_stems = {name[: match.start()] for name in own_names for match in re.finditer(r"\.", name)}
+    input_directories = [
+        input_directory
+        for input_directory, names in names_by_directory.items()
+        if input_directory.startswith(f"{directory}/_/inputs/")
+        and own_names.isdisjoint(names)
+        and any(os.path.splitext(name)[0] in indexed_stems for name in names)
+    ]
     return [
         file._replace(location=f"{directory}/{os.path.basename(file.location)}")
-        if os.path.dirname(file.location) in merged_directories
+        if input_directories == [os.path.dirname(file.location)]
         else file
         for file in files
     ]
@@ -157,7 +164,7 @@ class CallRunner:
                 self._store_output(output, record)
         self._mark_paths(record)
         self._sandbox.remove_stored_files()
-        files = _merge_directories(record.files, self._stable_directory)
+        files = _join_indexed_inputs(record.files, self._stable_directory)
         write_record(f"out/{RECORD_OUTPUT}", record._replace(files=files))
 
     def _evaluate_declaration(self, declaration: Declaration) -> Value.Base:
@@ -186,10 +193,14 @@ class CallRunner:
     def _stage_declared_file(self, path: str, declaration: Declaration) -> str:
         """A path that names no source file may be one of the image, or one that the command creates."""
         sandbox = self._sandbox
+        if not declaration.is_input and is_relative(path):
+            return path
         if path in self._declared_sources:
-            return sandbox.get_visible_path(path)
+            # The command may write this file, or read those beside it.
+            is_in_place = not declaration.is_input and sandbox.has_identical_file(path)
+            return path if is_in_place else sandbox.get_visible_path(path)
         if is_within(path, sandbox.visible_root):
-            return sandbox.stage_sibling(path)
+            return sandbox.stage_sibling(path, self._declared_sources)
         if "/" not in path or (sandbox.has_container and path.startswith("/")):
             return path
         worker_path = os.path.join(sandbox.work_directory, path)
@@ -238,12 +249,17 @@ class CallRunner:
         # A container does not get the worker's locale, which would change the order.
         script = "LC_ALL=C; " * sandbox.has_container + _GLOB_SCRIPT.format(_quote_pattern(relative_pattern))
         text = subprocess.check_output(["bash", "-c", script], cwd=sandbox.work_directory)
+        if not text and "{" in relative_pattern:
+            # The braces may be part of a name. The option +B disables their expansion.
+            text = subprocess.check_output(["bash", "+B", "-c", script], cwd=sandbox.work_directory)
         return Value.Array(Type.File(), [Value.File(os.fsdecode(path)) for path in text.split(b"\0")[:-1]])
 
     def _get_relative_path(self, visible_path: str) -> str:
+        """A path outside the working directory is below `_`. So a top directory `_` or `__` gets another underscore."""
         path = os.path.relpath(visible_path, self._work_directory)
-        is_outside = path.startswith("../")
-        return "_" + os.path.normpath(visible_path).removeprefix(self._sandbox.visible_root) if is_outside else path
+        if path.startswith("../"):
+            return "_" + os.path.normpath(visible_path).removeprefix(self._sandbox.visible_root)
+        return f"_{path}" if re.match("_+/", path) else path
 
     def _get_stable_value(self, visible_path: str) -> str:
         """The value names no sandbox, so it is the same in every attempt."""

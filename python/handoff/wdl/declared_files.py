@@ -2,15 +2,33 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from contextlib import suppress
+from typing import Any
 
-from WDL import Tree
+from WDL import Expr, Tree
 
 from handoff.wdl.documents import list_members
-from handoff.wdl.folding import ExpressionFolder, is_defined
+from handoff.wdl.folding import ExpressionFolder, is_defined, is_function_call
+from handoff.wdl.paths import is_relative
 from handoff.wdl.plan import DeclaredFiles, Plan
 from handoff.wdl.sources import list_term_sources
 from handoff.wdl.terms import Constant, Term, WorkflowError, contains_files, list_identifiers, list_paths
+
+
+def list_possible_paths(expression: Any) -> Iterator[Expr.Ident]:
+    """Yields the identifiers of `expression` that are outside of basename() and defined()."""
+    if isinstance(expression, Expr.Ident):
+        yield expression
+    elif not (is_function_call(expression, "basename") or is_function_call(expression, "defined")):
+        for child in expression.children:
+            yield from list_possible_paths(child)
+
+
+def _uses_file_path(expression: Expr.Base | None) -> bool:
+    """Whether a task's `expression` may contain the path of a File, which is absolute at run time."""
+    nodes = list_possible_paths(expression) if expression else ()
+    return any(contains_files(node.type) or _uses_file_path(getattr(node.referee, "expr", None)) for node in nodes)
 
 
 def find_declared_files(
@@ -32,7 +50,7 @@ def find_declared_files(
             term = folder.fold_expression(expression)
             terms += [] if isinstance(term, Constant) else [term]
             for path in list_term_sources(term, declaration.type, plan.library):
-                is_in_work_directory = is_private and "/" not in path
+                is_in_work_directory = is_private and is_relative(path) and not _uses_file_path(expression)
                 if not is_in_work_directory and not (is_in_image and path.startswith("/")):
                     paths[path] = None
     if paths:

@@ -6,17 +6,16 @@ import graphlib
 import hashlib
 import os
 import sys
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from WDL import Expr, Tree, Type
+from WDL import Tree, Type
 
 from handoff.job import Job
 from handoff.wdl.call_runner import EXIT_CODE_ATTRIBUTES
+from handoff.wdl.declared_files import list_possible_paths
 from handoff.wdl.dependencies import Access, Dependencies
 from handoff.wdl.documents import make_error
-from handoff.wdl.folding import is_function_call
 from handoff.wdl.messages import (
     COMPLETION_OUTPUT,
     LAUNCH_SCRIPT,
@@ -76,22 +75,13 @@ def _make_definition(task: Tree.Task, has_unknown_memory: bool) -> TaskDefinitio
     )
 
 
-def _list_possible_paths(expression: Any) -> Iterator[str]:
-    """Yields the identifiers of `expression` that are outside of basename() and defined()."""
-    if isinstance(expression, Expr.Ident):
-        yield expression.name
-    elif not (is_function_call(expression, "basename") or is_function_call(expression, "defined")):
-        for child in expression.children:
-            yield from _list_possible_paths(child)
-
-
 def _is_text(wdl_type: Type.Base) -> bool:
     return _is_text(wdl_type.item_type) if isinstance(wdl_type, Type.Array) else isinstance(wdl_type, Type.String)
 
 
 def _find_input_accesses(definition: TaskDefinition) -> dict[str, Access]:
     expressions = [definition.command, *(item.expression for item in (*definition.declarations, *definition.outputs))]
-    path_names = {name for expression in expressions if expression for name in _list_possible_paths(expression)}
+    path_names = {node.name for expression in expressions if expression for node in list_possible_paths(expression)}
     accesses = {}
     for name, wdl_type, _, _ in definition.declarations:
         text_access = Access.PATH if name in path_names and _is_text(wdl_type) else Access.NAME

@@ -18,6 +18,10 @@ def is_url(path: str) -> bool:
     return "://" in path
 
 
+def is_relative(path: str) -> bool:
+    return not is_url(path) and not path.startswith("/")
+
+
 def make_absolute(path: str) -> str:
     """Resolves symbolic links only before a `..`, whose meaning depends on them."""
     if is_url(path):

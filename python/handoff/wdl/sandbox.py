@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 from WDL import Value
@@ -17,8 +17,9 @@ from handoff.wdl.records import Records
 from handoff.wdl.terms import EVALUATION_ERRORS, Term, WorkflowError, describe_error, evaluate_term
 
 _MAX_PATH_LENGTH = 4096
-# What may follow a path or its stem in a text.
-_PATH_END_PATTERN = r"""[.\s"'`,;:=)}\]|&<>]|$"""
+# What may follow a complete path in a text, and what may follow its stem.
+_PATH_END_PATTERN = r"[^\w/-]|$"
+_STEM_END_PATTERN = r"""[.\s"'`,;:=)}\]|&<>\\]|$"""
 
 
 @contextmanager
@@ -103,10 +104,26 @@ class Sandbox(FileAccess):
         prefixes[value.removesuffix(os.path.basename(value))] = None
         return visible_path
 
-    def stage_sibling(self, visible_path: str) -> str:
+    def has_identical_file(self, value: str) -> bool:
+        """Whether the command finds the contents of the source file `value` at that path on the worker."""
+        import filecmp  # Few tasks pay for this import.
+
+        is_readable = not self.has_container and os.path.isfile(value) and os.access(value, os.R_OK)
+        return is_readable and filecmp.cmp(value, self.get_readable_path(value), shallow=False)
+
+    def stage_sibling(self, visible_path: str, declared_sources: Iterable[str]) -> str:
         """For a path that was built from that of an input. Stages the file of that name, if this task has one."""
+        if os.path.lexists(self.get_host_path(visible_path)):
+            return visible_path
         directory, name = os.path.split(visible_path)
-        values = [prefix + name for prefix in self._value_prefixes.get(directory, ())]
+        prefixes = self._value_prefixes.get(directory, {})
+        values = [prefix + name for prefix in prefixes]
+        # An HTTP URL may have the name with escapes.
+        values += [
+            value
+            for value in declared_sources
+            if value.removesuffix(os.path.basename(value)) in prefixes and split_location(value)[1:] == (name, "")
+        ]
         value = next(filter(self._find_input_name, values), None)
         return visible_path if value is None else self.get_visible_path(value)
 
@@ -169,14 +186,17 @@ class Sandbox(FileAccess):
         yield head, []
         for part in (CALL_FILE_PREFIX + tail for tail in tails):
             ends = list(re.finditer(_PATH_END_PATTERN, part[:_MAX_PATH_LENGTH]))
-            stem = next(
-                (part[: end.start()] for end in reversed(ends) if part[: end.start()] in self._values_by_stem), ""
-            )
-            values = self._values_by_stem.get(stem, [])
+            stems = (part[: end.start()] for end in reversed(ends) if self._is_stem_end(part[: end.start()], end[0]))
+            values = self._values_by_stem.get(next(stems, ""), [])
             # The path may be that of another File of the call, which this task does not get.
             paths = (part[: end.start()] for end in reversed(ends) if end[0] != ".")
             known_path = next((path for path in paths if path in self.records.files), "")
             yield part, values if any(value.startswith(known_path) for value in values) else []
+
+    def _is_stem_end(self, stem: str, next_character: str) -> bool:
+        """A stem is a complete path if its File has no extension."""
+        values = (self._values_by_stem or {}).get(stem, [])
+        return stem in values or bool(values and re.match(_STEM_END_PATTERN, next_character))
 
     def _find_input_name(self, value: str) -> str | None:
         return self._source_files.get(value) or self.records.find_path(value, self._file_outputs)
