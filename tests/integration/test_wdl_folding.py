@@ -19,6 +19,14 @@ workflow report {
   call count { input: log }
 }
 """
+SEARCH = """version 1.1
+import "library.wdl"
+workflow search {
+  input { String log  Array[Boolean] flags  Array[Boolean] loaded }
+  scatter (flag in flags) { call library.count { input: log, flag, number = length(loaded) } }
+  output { Array[Boolean] copy = loaded }
+}
+"""
 LOADER = """version 1.1
 import "library.wdl"
 workflow loader {
@@ -44,17 +52,25 @@ task check { input { Boolean result } command <<< >>> output { Boolean has_passe
         "scatter (i in range(length(load.done))) { call library.count { input: log } }",
         "scatter (done in load.done) { call library.count { input: log } }",
         "call loader.loader as all { input: log, bad_index }  call library.count { input: log, flag = all.done }",
+        "call search.search { input: log, flags = early.done, loaded = load.done }",
+        "scatter (i in range(length(load.done))) { if (early.done[0]) { call library.count { input: log } } }",
+        """scatter (flag in early.done) {
+          scatter (i in range(length(load.done))) { call library.count { input: log, flag } }
+        }""",
     ],
 )
 def test_call_waits_for_every_shard_that_it_names(tmp_path, statement):
     (tmp_path / "library.wdl").write_text(LIBRARY)
     (tmp_path / "loader.wdl").write_text(LOADER)
+    (tmp_path / "search.wdl").write_text(SEARCH)
     text = f"""version 1.1
         import "library.wdl"
         import "loader.wdl"
+        import "search.wdl"
         workflow main {{
           input {{ String log = "{tmp_path}/log"  Int bad_index }}
           scatter (index in range(3)) {{ call library.load {{ input: log, index, bad_index }} }}
+          scatter (j in [0]) {{ call library.load as early {{ input: log, index = j }} }}
           {statement}
         }}"""
     run_workflow(tmp_path, text, {"main.bad_index": 2}, exit_code=1)
@@ -87,6 +103,56 @@ def test_added_sample_outdates_no_shard_that_takes_its_own_item(tmp_path):
     run_workflow(tmp_path, text, {"main.count": 2})
     run_workflow(tmp_path, text, {"main.count": 3}, "--resume")
     assert sorted((tmp_path / "log").read_text().split()) == sorted("012" * 4)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "scatter (pair in zip(range(count), first.out)) { call step { input: number = pair.left } }",
+        "scatter (pair in pairs) { call step { input: number = pair.left } }",
+        "scatter (number in select_all(passed)) { call step { input: number } }",
+        """scatter (j in range(length(passed))) {
+          Int? item = passed[j]
+          if (defined(item)) { call step { input: number = j } }
+        }""",
+        "scatter (j in range(length(first.out))) { if (once.out == 0) { call step { input: number = first.out[j] } } }",
+        "scatter (j in [0]) { scatter (number in first.out) { call step { input: number } } }",
+        """scatter (number in first.out) {
+          if (once.out == 0) { call step as middle { input: number, log = "/dev/null" } }
+          call step { input: number = select_first([middle.out]) }
+        }""",
+        "scatter (index in range(length(first.out))) { call library.select { input: numbers = first.out, index } }",
+    ],
+)
+def test_added_sample_runs_only_its_own_shard(tmp_path, statement):
+    task = f"""task step {{
+          input {{ Int number  String log = "{tmp_path}/log" }}
+          command <<< echo ~{{number}} >> ~{{log}} >>>
+          output {{ Int out = number }}
+        }}"""
+    (tmp_path / "library.wdl").write_text(f"""version 1.1
+        {task}
+        workflow select {{
+          input {{ Array[Int] numbers  Int index }}
+          call step {{ input: number = numbers[index] }}
+          output {{}}
+        }}""")
+    text = f"""version 1.1
+        import "library.wdl"
+        {task}
+        workflow main {{
+          input {{ Int count }}
+          call step as once {{ input: number = 0, log = "/dev/null" }}
+          scatter (i in range(count)) {{
+            call step as first {{ input: number = i, log = "/dev/null" }}
+            Pair[Int, Int] pairs = (i, first.out)
+            if (first.out >= 0) {{ Int passed = i }}
+          }}
+          {statement}
+        }}"""
+    run_workflow(tmp_path, text, {"main.count": 2})
+    run_workflow(tmp_path, text, {"main.count": 3}, "--resume")
+    assert sorted((tmp_path / "log").read_text().split()) == ["0", "1", "2"]
 
 
 def test_shards_wait_for_a_scatter_through_one_task(tmp_path):

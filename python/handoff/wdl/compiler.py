@@ -5,7 +5,7 @@ A section whose expression depends on a call gets a split task, whose gates skip
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -13,6 +13,7 @@ from typing import Any
 from WDL import Expr, Tree, Type, Value
 
 from handoff.wdl.declared_files import find_declared_files
+from handoff.wdl.dependencies import Access, Dependencies
 from handoff.wdl.documents import RUNTIME_PREFIX, list_members, list_named_nodes, make_error
 from handoff.wdl.folding import (
     ExpressionFolder,
@@ -25,7 +26,13 @@ from handoff.wdl.folding import (
 from handoff.wdl.library import Library
 from handoff.wdl.messages import COMPLETION_OUTPUT
 from handoff.wdl.plan import Call, Context, Plan, Prerequisite, Split, count_shard_levels
-from handoff.wdl.prerequisites import Prerequisites, find_prerequisites, join_prerequisites, list_outputs
+from handoff.wdl.prerequisites import (
+    Prerequisites,
+    count_expression_levels,
+    find_prerequisites,
+    join_prerequisites,
+    list_outputs,
+)
 from handoff.wdl.runtime import Requirements, compute_requirements
 from handoff.wdl.storage import SourceFiles
 from handoff.wdl.terms import (
@@ -40,7 +47,6 @@ from handoff.wdl.terms import (
     WorkflowError,
     contains_files,
     list_identifiers,
-    walk_expression,
 )
 from handoff.wdl.values import select_float_format
 
@@ -88,6 +94,11 @@ class _Scope:
         self._item_splits: dict[str, Split] = {}
         self._prerequisites: dict[tuple[str, bool], Prerequisites] = {}
         self._item_prerequisites: dict[int, Prerequisites] = {}
+        self._call_item_levels: dict[str, int] = {}
+        # For a subworkflow: what its arguments have in the scope of its caller.
+        self._argument_levels: dict[str, int] = {}
+        self._argument_prerequisites: dict[str, Prerequisites] = {}
+        self._variable_item_level = 0  # For a shard: the item_level of a task that names the scatter's variable.
         self._is_prefix = True  # For a shard: whether it keeps its index if others of its scatter are skipped.
         self._folder = ExpressionFolder(compilation.plan.library, self, context.gates)
 
@@ -143,7 +154,8 @@ class _Scope:
         return _make_item(split, index, identifier.type)
 
     def count_owner_levels(self, name: str) -> int:
-        return count_shard_levels(self._find_owner(name)._context.shard_suffix)
+        owner = self._find_owner(name)
+        return owner._argument_levels.get(name, count_shard_levels(owner._context.shard_suffix))
 
     def find_name_prerequisites(self, name: str, is_itemwise: bool) -> Prerequisites:
         scope = self._find_owner(name)
@@ -159,22 +171,36 @@ class _Scope:
             self._item_prerequisites[id(subscript)] = ()
             # The subscript may be in a branch that is not evaluated.
             with suppress(WorkflowError):
-                outputs = list_outputs(self._folder.fold_optional_expression(subscript), self._context.gates)
-                self._item_prerequisites[id(subscript)] = self._make_prerequisites(name, self._node, outputs)
+                term = self._folder.fold_optional_expression(subscript)
+                array_level, index_level = (count_expression_levels(item, self) for item in subscript.arguments)
+                item_level = index_level if self._reads_shard(term, array_level) else 0
+                outputs = list_outputs(term, self._context.gates)
+                self._item_prerequisites[id(subscript)] = self._make_prerequisites(
+                    name, self._node, outputs, item_level
+                )
         return self._item_prerequisites[id(subscript)]
 
-    def _make_prerequisites(self, name: str, node: Any, outputs: Iterable[Guarded]) -> Prerequisites:
-        prerequisite = Prerequisite(self._make_task_context(f"wait-{name}"), node, outputs)
-        return (prerequisite,) if prerequisite.outputs else ()
+    def _reads_shard(self, item: Term, array_level: int) -> bool:
+        """Whether `item` comes from a scatter that its array gathers, and not from a task that has the whole array."""
+        dependencies = Dependencies(self._compilation.plan.library)
+        dependencies.add_term(item, Access.NAME)
+        return any(count_shard_levels(name) > array_level for name in dependencies.inputs)
+
+    def _make_prerequisites(self, name: str, node: Any, outputs: Iterable[Guarded], item_level: int) -> Prerequisites:
+        item_level = min(item_level, count_shard_levels(self._context.shard_suffix))
+        prerequisite = Prerequisite(self._make_task_context(f"wait-{name}"), node, outputs, item_level)
+        return (prerequisite,) if prerequisite.outputs or item_level else ()
 
     def _compile_prerequisites(self, name: str, is_itemwise: bool) -> Prerequisites:
         head, gates = name.partition(".")[0], self._context.gates
         node = self._owners.get(head)
         if isinstance(node, Tree.Decl):
-            # The context has the prerequisites of a subworkflow's arguments.
+            # The context has the itemwise prerequisites of a subworkflow's arguments.
+            of_argument = () if is_itemwise else self._argument_prerequisites.get(name, ())
             argument = self._inputs.get(name)
-            has_argument = argument is not None and is_defined(argument)
-            return () if node.expr is None or has_argument else find_prerequisites(node.expr, self, is_itemwise)
+            if node.expr is None or (argument is not None and is_defined(argument)):
+                return of_argument
+            return of_argument + find_prerequisites(node.expr, self, is_itemwise)
         if is_itemwise:
             term = self.resolve_name(name)
             has_items = isinstance(strip_coercions(term), ArrayTerm | Gathered | CallOutput)
@@ -182,12 +208,14 @@ class _Scope:
         if node is None:
             if isinstance(self._terms[name], Constant):
                 return ()
+            item_outputs = list_outputs(self._terms[name], gates)
             return self._make_prerequisites(
-                _name_section(self._node), self._node, list_outputs(self._terms[name], gates)
+                _name_section(self._node), self._node, item_outputs, self._variable_item_level
             )
         barrier_name, children = f"{head}-{self._count_ancestors()}", self._expand_node(node)
         if isinstance(node, Tree.Call):
-            own = self._make_prerequisites(barrier_name, node, list_outputs(self._resolve_completion(head), gates))
+            completions = list_outputs(self._resolve_completion(head), gates)
+            own = self._make_prerequisites(barrier_name, node, completions, self._call_item_levels[head])
             if not children:
                 return own
             # All calls of a subworkflow may be skipped.
@@ -203,7 +231,7 @@ class _Scope:
                 outer.append(prerequisite)
             else:
                 outputs += prerequisite.outputs.values()
-        return (*outer, *self._make_prerequisites(barrier_name, node, outputs))
+        return (*outer, *self._make_prerequisites(barrier_name, node, outputs, _get_item_level(inherited)))
 
     def _count_ancestors(self) -> int:
         return 0 if self._parent is None else 1 + self._parent._count_ancestors()
@@ -265,31 +293,39 @@ class _Scope:
         context = self._context._replace(qualified_name=f"{self._context.qualified_name}.{call.name}")
         for name in call.after:
             context = _add_prerequisites(context, self.find_name_prerequisites(f"{name}.{COMPLETION_OUTPUT}", False))
+        argument_levels, argument_prerequisites = {}, {}
         for name, expression in call.inputs.items():
+            prerequisites = find_prerequisites(expression, self)
             if isinstance(call.callee, Tree.Workflow) and name in self._list_used_names(call.callee):
-                context = self._add_array_prerequisites(context, expression, inputs[name])
+                argument_prerequisites[name] = prerequisites
+                argument_levels[name] = level = count_expression_levels(expression, self)
+                context = self._add_array_prerequisites(context, expression, inputs[name], level)
             else:
-                context = _add_prerequisites(context, find_prerequisites(expression, self))
+                context = _add_prerequisites(context, prerequisites)
+        self._call_item_levels[call.name] = context.item_level
         scope = _Scope(self._compilation, context, call.callee, inputs, None)
         if isinstance(call.callee, Tree.Workflow):
+            scope._argument_levels, scope._argument_prerequisites = argument_levels, argument_prerequisites
             return [scope]
         scope.add_call(call)
         return []
 
     def _list_used_names(self, workflow: Tree.Workflow) -> set[str]:
-        """An input that is not among them only orders the subworkflow."""
+        """No shard takes an item of an input that is not among them, so all calls wait for the whole of it."""
         used_names = self._compilation.used_names
         if id(workflow) not in used_names:
-            used_names[id(workflow)] = {node.name for node in walk_expression(workflow) if isinstance(node, Expr.Ident)}
+            used_names[id(workflow)] = set(_list_names_outside_lengths(workflow))
         return used_names[id(workflow)]
 
-    def _add_array_prerequisites(self, context: Context, expression: Expr.Base, term: Term) -> Context:
-        """For an array whose items may each go to a shard of their own."""
+    def _add_array_prerequisites(self, context: Context, expression: Expr.Base, term: Term, level: int) -> Context:
+        """For an array whose items may each go to a shard whose nesting level is above `level`."""
         prerequisites = find_prerequisites(expression, self)
         is_array = isinstance(expression.type, Type.Array)
         if not prerequisites or not is_array or not isinstance(strip_coercions(term), Constant | ArrayTerm | Gathered):
             return _add_prerequisites(context, prerequisites)
-        context = context._replace(array_prerequisites=context.array_prerequisites + prerequisites)
+        arrays = tuple((level, prerequisite) for prerequisite in prerequisites)
+        context = context._replace(array_prerequisites=context.array_prerequisites + arrays)
+        context = _raise_item_level(context, min(level, _get_item_level(prerequisites)))
         return _add_prerequisites(context, find_prerequisites(expression, self, is_itemwise=True))
 
     def _make_task_context(self, name: str) -> Context:
@@ -320,7 +356,8 @@ class _Scope:
             context = _add_prerequisites(self._context, find_prerequisites(section.expr, self))
             return [self._make_child(section, context, "", ())] if term.value.value else []
         split = self._add_section_split(section, term, {0})
-        return [self._make_child(section, self._context, "", (Gate(split.context.task_name, 0),))]
+        context = _raise_item_level(self._context, split.context.item_level)
+        return [self._make_child(section, context, "", (Gate(split.context.task_name, 0),))]
 
     def _expand_scatter(self, section: Tree.Scatter) -> list[_Scope]:
         term = self._folder.fold_expression(section.expr)
@@ -329,15 +366,22 @@ class _Scope:
         known_array = get_possible_items(term)
         array = known_array or self._split_scatter(section, term)
         context = self._context._replace(shard_count=self._context.shard_count * len(array.items))
+        level, array_level = count_shard_levels(context.shard_suffix), count_expression_levels(section.expr, self)
         if known_array:
-            context = self._add_array_prerequisites(context, section.expr, term)
+            context = self._add_array_prerequisites(context, section.expr, term, level)
+        else:
+            context = _raise_item_level(context, _get_item_level(find_prerequisites(section.expr, self)))
         children = []
         for index, (gates, item) in enumerate(array.items):
             children.append(child := self._make_child(section, context, f"/shard-{index}", gates))
             child._terms[section.variable], child._is_prefix = item, array.is_prefix
+            if known_array and any(count_shard_levels(gate.task_name) > array_level for gate in gates):
+                child._context = _raise_item_level(child._context, level + 1)
             if known_array and not isinstance(item, Constant):
+                child._variable_item_level = level + 1 if self._reads_shard(item, array_level) else 0
+                # A call that does not name the variable takes no item, so this does not raise the item_level.
                 own_item = child.find_name_prerequisites(section.variable, False)
-                child._context = _add_prerequisites(child._context, own_item)
+                child._context = child._context._replace(prerequisites=context.prerequisites + own_item)
         return children
 
     def _split_scatter(self, section: Tree.Scatter, term: Term) -> Gathered:
@@ -394,8 +438,27 @@ class _Scope:
         return requirements
 
 
+def _get_item_level(prerequisites: Prerequisites) -> int:
+    return max((prerequisite.item_level for prerequisite in prerequisites), default=0)
+
+
+def _raise_item_level(context: Context, item_level: int) -> Context:
+    return context._replace(item_level=item_level) if item_level > context.item_level else context
+
+
 def _add_prerequisites(context: Context, prerequisites: Prerequisites) -> Context:
-    return context._replace(prerequisites=context.prerequisites + prerequisites) if prerequisites else context
+    if not prerequisites:
+        return context
+    item_level = max(context.item_level, _get_item_level(prerequisites))
+    return context._replace(prerequisites=context.prerequisites + prerequisites, item_level=item_level)
+
+
+def _list_names_outside_lengths(node: Any) -> Iterator[str]:
+    if isinstance(node, Expr.Ident):
+        yield node.name
+    elif not is_function_call(node, "length"):
+        for child in node.children:
+            yield from _list_names_outside_lengths(child)
 
 
 def _is_none(term: Term) -> bool:

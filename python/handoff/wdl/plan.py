@@ -23,11 +23,12 @@ def count_shard_levels(name: str) -> int:
 class Prerequisite:
     """Tasks that must have finished or been skipped. `context` is that of a barrier task for them, if one is needed.
 
-    `outputs` has one of each task, with all its gates, by the name of its record.
+    `outputs` has one of each task, with all its gates, by the name of its record. A task that names this
+    prerequisite has at least its `item_level`; see Context.
     """
 
-    def __init__(self, context: Context, node: Tree.WorkflowNode, outputs: Iterable[Guarded]) -> None:
-        self.context, self.node = context, node
+    def __init__(self, context: Context, node: Tree.WorkflowNode, outputs: Iterable[Guarded], item_level: int) -> None:
+        self.context, self.node, self.item_level = context, node, item_level
         self.outputs = {
             f"{output.term.task_name}/{get_record_name(output.term.output_name)}": output
             for output in outputs
@@ -38,16 +39,18 @@ class Prerequisite:
 class Context(NamedTuple):
     """The position of a scope in the unrolled workflow. Its tasks are skipped unless all `gates` are open.
 
-    `shard_count` is the product of the widths of the scatters around it. `array_prerequisites` apply only to a call
-    that takes no item of another scatter.
+    `shard_count` is the product of the widths of the scatters around it. `item_level` is the nesting level of the
+    innermost one whose shard takes its own item of another scatter, or 0. Each of `array_prerequisites` has the
+    highest `item_level` at which it applies.
     """
 
     qualified_name: str
     shard_suffix: str = ""
     gates: tuple[Gate, ...] = ()
     prerequisites: tuple[Prerequisite, ...] = ()
-    array_prerequisites: tuple[Prerequisite, ...] = ()
+    array_prerequisites: tuple[tuple[int, Prerequisite], ...] = ()
     shard_count: int = 1
+    item_level: int = 0
 
     @property
     def task_name(self) -> str:

@@ -14,7 +14,7 @@ from WDL import Expr, Type
 from handoff.wdl.dependencies import Dependencies
 from handoff.wdl.folding import STRUCTURAL_FUNCTIONS, is_function_call
 from handoff.wdl.messages import COMPLETION_OUTPUT
-from handoff.wdl.plan import Context, Prerequisite, Split, count_shard_levels
+from handoff.wdl.plan import Context, Prerequisite, Split
 from handoff.wdl.terms import (
     ArrayTerm,
     CallOutput,
@@ -39,7 +39,7 @@ class PrerequisiteScope(Protocol):
     def find_item_prerequisites(self, subscript: Expr.Apply) -> Prerequisites: ...
 
     def count_owner_levels(self, name: str) -> int:
-        """Returns the number of scatters around the scope that has `name`."""
+        """Returns the number of scatters around the scope that has `name`, or around its argument."""
 
 
 def join_prerequisites(groups: Iterable[Prerequisites]) -> Prerequisites:
@@ -65,12 +65,14 @@ def list_outputs(term: Term, gates: tuple[Gate, ...]) -> Iterator[Guarded]:
         yield from list_outputs(child, gates)
 
 
+def count_expression_levels(expression: Expr.Base, scope: PrerequisiteScope) -> int:
+    """Returns the nesting level of the innermost scatter within which `expression` may vary."""
+    return max((scope.count_owner_levels(node.name) for node in list_identifiers(expression)), default=0)
+
+
 def _selects_own_item(subscript: Expr.Apply, scope: PrerequisiteScope) -> bool:
     """Whether the index varies within a scatter in which the array does not."""
-    array_levels, index_levels = (
-        max((scope.count_owner_levels(node.name) for node in list_identifiers(argument)), default=0)
-        for argument in subscript.arguments
-    )
+    array_levels, index_levels = (count_expression_levels(argument, scope) for argument in subscript.arguments)
     return isinstance(subscript.arguments[0].type, Type.Array) and index_levels > array_levels
 
 
@@ -108,7 +110,7 @@ class PrerequisiteResolver:
     def list_terms(self, context: Context, dependencies: Dependencies) -> list[Term]:
         """Returns what the task of `context` must evaluate, beside the terms that have given it `dependencies`."""
         terms: list[Term] = []
-        unused_arrays = [item for item in context.array_prerequisites if not _reads_item(item, context, dependencies)]
+        unused_arrays = [array for level, array in context.array_prerequisites if context.item_level <= level]
         for prerequisite in dict.fromkeys((*context.prerequisites, *unused_arrays)):
             if all(name in dependencies.inputs for name in prerequisite.outputs):
                 continue
@@ -125,18 +127,3 @@ class PrerequisiteResolver:
             term = ArrayTerm(_remove_gates(prerequisite.outputs.values(), context.gates))
             self.barriers[prerequisite] = Split(context, prerequisite.node, term, set())
         return CallOutput(context.task_name, COMPLETION_OUTPUT, file_output=None, is_optional=False)
-
-
-def _reads_item(array: Prerequisite, context: Context, dependencies: Dependencies) -> bool:
-    """Whether the task is a shard that reads another shard, and not as a part of a whole scatter."""
-    level_count = count_shard_levels(array.context.shard_suffix)
-    gathers = [
-        prerequisite.outputs
-        for prerequisite in context.prerequisites
-        if count_shard_levels(prerequisite.context.shard_suffix) <= level_count
-    ]
-    return count_shard_levels(context.shard_suffix) > level_count and any(
-        count_shard_levels(name) > level_count and not any(name in outputs for outputs in gathers)
-        for name in dependencies.inputs
-        if name.endswith(".json")
-    )
