@@ -96,7 +96,7 @@ def test_each_task_has_the_floats_and_functions_of_its_version(tmp_path):
           call library.show as newer {{ input: x = x }}
           output {{ Array[String] texts = [show.out, newer.out, "~{{x}}"] }}
         }}"""
-    assert run_workflow(tmp_path, text) == {"main.texts": ["5e-08 0.250000", "0.000000 1", "5e-08"]}
+    assert run_workflow(tmp_path, text) == {"main.texts": ["0.00000005 0.250000", "0.000000 1", "0.00000005"]}
 
 
 @pytest.mark.parametrize(
@@ -110,6 +110,8 @@ def test_each_task_has_the_floats_and_functions_of_its_version(tmp_path):
         ('String text = sep("-", [[1]])', "Expected Array[String] instead of Array[Array"),
         ('String text = read_json(write_json(["S1"]))', "is not a String"),
         ('String text = "~{(1, 2)}"', "a placeholder cannot turn a value of type Pair[Int,Int] into a String"),
+        ("""Int number = read_json(write_lines(["18446744073709551615"]))""", "exceeds the 64 bits of an Int"),
+        ("""Array[Float] numbers = read_json(write_lines(["[NaN]"]))""", "is not a Float"),
         ("Float number = 1e308 * 10", "value=inf is not a finite Float"),
         ("Int number = 9223372036854775807 + 1", "exceeds the 64 bits of an Int"),
     ],
@@ -121,3 +123,47 @@ def test_value_outside_of_its_type_is_refused(tmp_path, declaration, expected_er
 def test_fail_on_stderr_may_be_a_string(tmp_path):
     text = 'version 1.0\ntask main { command <<< echo warning >&2 >>> runtime { failOnStderr: "true" } }'
     assert "stderr is not empty" in run_workflow(tmp_path, text, exit_code=1)
+
+
+def test_small_float_is_a_valid_memory_and_has_an_integer_part(tmp_path):
+    (tmp_path / "reads").write_bytes(b"A" * 8500)
+    text = r"""version 1.0
+        task main {
+          input { File reads }
+          command <<< >>>
+          runtime { memory: 2 * size(reads, "GiB") + " GiB" }
+          output { String size_gb = sub(size(reads, "GB"), "\\..*", "") }
+        }"""
+    assert run_workflow(tmp_path, text, {"main.reads": "reads"}) == {"main.size_gb": "0"}
+
+
+@pytest.mark.parametrize(
+    ("version", "main_version", "expected"), [("1.0", "1.1", "0.00000005"), ("1.1", "1.0", "0.000000")]
+)
+def test_subworkflow_has_the_floats_of_its_version(tmp_path, version, main_version, expected):
+    (tmp_path / "library.wdl").write_text(f"""version {version}
+        task copy {{ input {{ Float x  String y }} command <<< >>> output {{ Float number = x  String text = y }} }}
+        workflow show {{
+          input {{ Float x }}
+          call copy {{ input: x = x, y = x }}
+          call copy as second {{ input: x = x, y = copy.number }}
+          String late = copy.number
+          output {{ Array[String] texts = ["~{{x}}", "~{{copy.number}}", copy.text, second.text, late] }}
+        }}""")
+    text = f"""version {main_version}
+        import "library.wdl"
+        workflow main {{
+          call library.show {{ input: x = 0.00000005 }}
+          output {{ Array[String] texts = show.texts }}
+        }}"""
+    assert run_workflow(tmp_path, text) == {"main.texts": [expected] * 5}
+
+
+def test_unused_json_member_may_be_out_of_range(tmp_path):
+    text = """version 1.1
+        struct Metrics { Int read_count }
+        task main {
+          command <<< echo '{"read_count": 3, "seed": 18446744073709551615, "ratios": [NaN]}' >>>
+          output { Metrics metrics = read_json(stdout()) }
+        }"""
+    assert run_workflow(tmp_path, text) == {"main.metrics": {"read_count": 3}}

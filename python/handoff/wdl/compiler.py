@@ -46,6 +46,7 @@ from handoff.wdl.terms import (
     Term,
     WorkflowError,
     contains_files,
+    get_imported_version,
     list_identifiers,
 )
 from handoff.wdl.values import select_float_format
@@ -410,7 +411,7 @@ class _Scope:
             if argument is None or (_is_none(argument) and declaration.expr and not declaration.type.optional):
                 if _is_literal_input_file(declaration, task):
                     arguments[declaration.name] = self.resolve_name(declaration.name)
-            elif isinstance(argument, CallOutput):
+            elif isinstance(argument, CallOutput) and not get_imported_version(node):
                 arguments[declaration.name] = argument  # The runner coerces it, and it names no source file.
             else:
                 # The runner replaces None with the default.

@@ -106,15 +106,24 @@ def _name_write_calls(node: Any, owner_name: str, counts: Counter[str]) -> None:
         _name_write_calls(child, owner_name, counts)
 
 
-def _check_document(document: Tree.Document) -> None:
+def _set_imported_version(node: Any, wdl_version: str) -> None:
+    """See get_imported_version."""
+    vars(node)["imported_version"] = wdl_version
+    for child in node.children:
+        _set_imported_version(child, wdl_version)
+
+
+def _check_document(document: Tree.Document, main_version: str) -> None:
     if document.effective_wdl_version not in ("1.0", "1.1"):
         raise make_error(document, f"version={document.effective_wdl_version} is not supported; use 1.0 or 1.1")
     _check_expressions(document, document.source_lines)
     for callee in (*document.tasks, *filter(None, [document.workflow])):
         _name_write_calls(callee, "", Counter())
+        if document.effective_wdl_version != main_version:
+            _set_imported_version(callee, document.effective_wdl_version)
     for imported in document.imports:
         assert imported.doc
-        _check_document(imported.doc)
+        _check_document(imported.doc, main_version)
 
 
 def _load_document(path: str) -> Tree.Document:
@@ -149,7 +158,7 @@ def load_target(path: str) -> Tree.Workflow | Tree.Task:
         document = _load_document(path)
     except _LOAD_ERRORS as error:
         raise WorkflowError(_describe_load_error(error)) from error
-    _check_document(document)
+    _check_document(document, document.effective_wdl_version)
     if document.workflow is None and len(document.tasks) != 1:
         raise make_error(document, f"expected a workflow or one task, and found task_count={len(document.tasks)}")
     return document.workflow or document.tasks[0]

@@ -28,6 +28,7 @@ from handoff.wdl.terms import (
     Term,
     describe_error,
     evaluate_term,
+    get_imported_version,
     list_identifiers,
     writes_file,
 )
@@ -163,7 +164,7 @@ class ExpressionFolder:
                 term.value.value is None and wdl_type.optional
             ):
                 return term
-            return self._evaluate_constant(Coercion(wdl_type, term), node)
+            return self._evaluate_constant(Coercion(wdl_type, term, get_imported_version(node)), node)
         if isinstance(term, Failure):
             return term
         if isinstance(term, ArrayTerm) and isinstance(wdl_type, Type.Array):
@@ -181,7 +182,7 @@ class ExpressionFolder:
         if isinstance(term, PairTerm) and isinstance(wdl_type, Type.Pair):
             left = self.coerce_term(term.left, wdl_type.left_type, node)
             return PairTerm(left, self.coerce_term(term.right, wdl_type.right_type, node))
-        return Coercion(wdl_type, term)
+        return Coercion(wdl_type, term, get_imported_version(node))
 
     def apply_default(self, argument: Term, default: Expr.Base) -> Term:
         """Returns a term for `argument`, or for `default` if that is None."""

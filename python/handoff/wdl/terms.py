@@ -10,6 +10,8 @@ from typing import Any, NamedTuple, Protocol
 
 from WDL import Env, Error, Expr, StdLib, Type, Value
 
+from handoff.wdl.values import use_float_format
+
 
 class WorkflowError(Exception):
     """An error whose message is complete, so that it is printed without a traceback."""
@@ -97,8 +99,11 @@ class Defaulted(NamedTuple):
 
 
 class Coercion(NamedTuple):
+    """`wdl_version` is from get_imported_version."""
+
     wdl_type: Type.Base
     term: Term
+    wdl_version: str = ""
 
 
 class Deferred(NamedTuple):
@@ -142,6 +147,11 @@ class NoOutputs:
 
 def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
+
+
+def get_imported_version(node: Any) -> str:
+    """Returns the WDL version of the document of `node` if it differs from that of the main document, or ""."""
+    return str(vars(node).get("imported_version", ""))
 
 
 def walk_expression(expression: Any) -> Iterator[Expr.Base]:
@@ -195,12 +205,15 @@ def evaluate_term(term: Term, library: StdLib.Base, source: OutputSource) -> Val
     if isinstance(term, Constant):
         return term.value
     if isinstance(term, Coercion):
-        return evaluate_child(term.term).coerce(term.wdl_type)
+        value = evaluate_child(term.term)
+        with use_float_format(term.wdl_version):
+            return value.coerce(term.wdl_type)
     if isinstance(term, Deferred):
         environment = make_environment(term.scope_name)
         for name, wdl_type in {node.name: node.type for node in list_identifiers(term.expression)}.items():
             environment = environment.bind(name, evaluate_child(term.bindings[name]).coerce(wdl_type))
-        return term.expression.eval(environment, library)
+        with use_float_format(get_imported_version(term.expression)):
+            return term.expression.eval(environment, library)
     if isinstance(term, CallOutput):
         return source.get_output(term)
     if isinstance(term, ArrayTerm):

@@ -4,6 +4,9 @@ from __future__ import annotations
 
 import math
 import re
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from typing import Any
 
 from WDL import Expr, Type, Value
 
@@ -16,9 +19,55 @@ def select_float_format(wdl_version: str) -> None:
     _keeps_float_precision = wdl_version == "1.0"
 
 
+def use_float_format(wdl_version: str) -> AbstractContextManager[None]:
+    """Selects the format of `wdl_version` for the duration of a block, unless `wdl_version` is empty."""
+    return _override_float_format(wdl_version) if wdl_version else nullcontext()
+
+
+@contextmanager
+def _override_float_format(wdl_version: str) -> Iterator[None]:
+    previous_version = "1.0" if _keeps_float_precision else "1.1"
+    select_float_format(wdl_version)
+    try:
+        yield
+    finally:
+        select_float_format(previous_version)
+
+
 def _format_float(value: Value.Float) -> str:
+    """Writes no exponent, because workflows append a unit to the text or cut it at the decimal point."""
     text = f"{value.value:.6f}"
-    return repr(value.value) if _keeps_float_precision and float(text) != value.value else text
+    if not _keeps_float_precision or float(text) == value.value:
+        return text
+    import decimal  # Few tasks pay for this import.
+
+    return f"{decimal.Decimal(repr(value.value)):f}"
+
+
+class _OutOfRangeNumber(Value.Base):
+    """A number from read_json() that fails only where it is used, because a struct may lack its member."""
+
+    def __init__(self, number: float, message: str) -> None:
+        super().__init__(Type.Int() if isinstance(number, int) else Type.Float(), number)
+        self._message = message
+
+    def coerce(self, desired_type: Type.Base | None = None) -> Value.Base:
+        if isinstance(desired_type, Type.Float):
+            return parse_float(str(self.value))
+        raise ValueError(self._message)
+
+    @property
+    def json(self) -> Any:
+        raise ValueError(self._message)
+
+
+def _convert_json_value(data: Any) -> Value.Base:
+    try:
+        return _convert_json_value_in_miniwdl(data)
+    except ValueError as error:
+        if isinstance(data, int | float):
+            return _OutOfRangeNumber(data, str(error))
+        raise
 
 
 def parse_integer(text: str) -> Value.Int:
@@ -90,6 +139,8 @@ def _initialize_float(number: Value.Float, value: float, expr: Expr.Base | None 
 _check_array_type_in_miniwdl = Type.Array.check
 _coerce_string_in_miniwdl = Value.String.coerce
 _coerce_value_in_miniwdl = Value.Base.coerce
+_convert_json_value_in_miniwdl = Value._infer_from_json
+Value._infer_from_json = _convert_json_value  # type: ignore[assignment]
 Type.Array.check = _check_array_type  # type: ignore[assignment]
 Value.Base.coerce = _coerce_value  # type: ignore[assignment]
 Value.Base.expr = property(vars(Value.Base)["expr"].fget, _set_expression)  # type: ignore[assignment]
