@@ -2,9 +2,11 @@
 
 import json
 import os
+import subprocess
 
 import pytest
-from test_wdl import run_wdl, run_workflow
+from harness import REPOSITORY
+from test_wdl import PYTHON, run_wdl, run_workflow
 
 
 def list_backups(directory):
@@ -167,3 +169,17 @@ def test_unused_json_member_may_be_out_of_range(tmp_path):
           output { Metrics metrics = read_json(stdout()) }
         }"""
     assert run_workflow(tmp_path, text) == {"main.metrics": {"read_count": 3}}
+
+
+@pytest.mark.parametrize(
+    ("text", "version"),
+    [
+        ('["Request","main","1.1",["CallAction","messages/0",{},{},false,{}],["list"],["list"],{},{}]', 1),
+        ('[3,["Unknown"]]', 3),
+    ],
+)
+def test_request_of_another_release_is_refused_with_the_remedy(tmp_path, text, version):
+    command = [PYTHON, REPOSITORY / "python/handoff/wdl/bootstrap.py", text]
+    process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert process.returncode == 1
+    assert f"request_version={version}," in process.stderr and process.stderr.endswith("with --resume\n")

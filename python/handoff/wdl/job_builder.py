@@ -29,6 +29,7 @@ from handoff.wdl.messages import (
     SplitAction,
     TaskDefinition,
     encode_message,
+    encode_request,
     get_item_output,
     get_record_name,
 )
@@ -287,7 +288,7 @@ class _JobBuilder:
         inputs.update(dict.fromkeys(source_files.values(), True))
         locations = {path: location for path in paths if (location := self._plan.files.find_location(path)) != path}
         file_outputs = sorted(dependencies.file_outputs)
-        argument = encode_message(
+        argument = encode_request(
             Request(task_name, self._plan.wdl_version, action, prerequisites, file_outputs, source_files, locations)
         )
         if len(argument) > _MAX_ARGUMENT_LENGTH:

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from WDL import Error, Expr, Type, Value
 
 from handoff.wdl import terms
-from handoff.wdl.terms import Term, WrittenFile
+from handoff.wdl.terms import Term, WorkflowError, WrittenFile
 
 # These are no WDL identifiers, so they differ from the names of a call's own outputs.
 RECORD_OUTPUT = "values.json"
@@ -21,6 +21,8 @@ WORKFLOW_OUTPUTS_FILE = "outputs.json"
 WRITTEN_FILES_DIRECTORY = "written-files"
 # The script that starts a call's command, relative to the sandbox.
 LAUNCH_SCRIPT = "launch"
+# Covers a request and the messages that its task reads. Raise it if a runner would misread those of an earlier release.
+_REQUEST_VERSION = 2
 
 
 class Declaration(NamedTuple):
@@ -196,17 +198,29 @@ def _decode_object(data: Any) -> Any:
     return item
 
 
-def encode_message(message: TaskDefinition | Request | Record) -> str:
+def encode_message(message: TaskDefinition | Record) -> str:
     return _JSON_ENCODER.encode(_encode_object(message))
 
 
-def decode_message(text: str) -> Any:
-    return _decode_object(json.loads(text))
+def encode_request(request: Request) -> str:
+    return _JSON_ENCODER.encode([_REQUEST_VERSION, _encode_object(request)])
+
+
+def decode_request(text: str) -> Request:
+    """Version 1 has no number. Its jobs lack dependencies and source files, so their results may be wrong."""
+    data = json.loads(text)
+    if (version := data[0] if isinstance(data[0], int) else 1) != _REQUEST_VERSION:
+        raise WorkflowError(
+            f"this job has request_version={version}, and this worker's handoff-wdl needs {_REQUEST_VERSION}; install "
+            "the same release on the client and the workers, and repeat the handoff-wdl command with --resume"
+        )
+    request: Request = _decode_object(data[1])
+    return request
 
 
 def read_message(path: str) -> Any:
     with open(path, "rb") as stream:
-        return decode_message(stream.read().decode())
+        return _decode_object(json.load(stream))
 
 
 def write_record(path: str, record: Record) -> None:

@@ -20,9 +20,8 @@ from handoff.wdl.messages import (
     Request,
     SplitAction,
     StoredFile,
-    decode_message,
+    decode_request,
     get_record_name,
-    read_message,
     write_record,
 )
 from handoff.wdl.paths import split_location
@@ -95,7 +94,14 @@ def _run_request(request: Request, container_arguments: list[str]) -> None:
 
 def run_task(argument: str, container_arguments: list[str]) -> int:
     """`argument` is a Request, or `@` and the path of one. `container_arguments` run the launch script, if any."""
-    request: Request = read_message(argument[1:]) if argument.startswith("@") else decode_message(argument)
+    if argument.startswith("@"):
+        with open(argument[1:], encoding="utf-8") as stream:
+            argument = stream.read()
+    try:
+        request = decode_request(argument)
+    except WorkflowError as error:
+        print(f"handoff-wdl: {error}", file=sys.stderr)
+        return 1
     try:
         _run_request(request, container_arguments)
     except (*EVALUATION_ERRORS, ExitCodeError) as error:
