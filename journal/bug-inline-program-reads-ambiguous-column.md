@@ -9,5 +9,7 @@
   unless the command also uses the column's lowercase variable.
 - **Rejected:** Counting every quoted occurrence refuses `table["lane"]` in an ordinary gather over lanes. Setting the variable to a marker
   gives the same wrong result as an unset one. So a computed name stays unchecked, like a script file, unless `columns` lists it.
-- **Tests:** `VariableUseTest.LookupWithoutDollarSignIsUse`, `TaskInputsTest.RefusesReservedVariableThatMayMeanColumn`.
+  Allowing the lookup of a column that `columns` omits would hide a column that was forgotten there, and 0.6.0 already refused `${sex:-x}` for it.
+- **Tests:** `VariableUseTest.LookupWithoutDollarSignIsUse`, `TaskInputsTest.RefusesLookupOfColumnThatColumnsOmits`,
+  `TaskInputsTest.RefusesReservedVariableThatMayMeanColumn`.
 - **Cost:** None measured. No fingerprint changes.

@@ -154,6 +154,15 @@ TEST_F(TaskInputsTest, ColumnDoesNotReplaceUserId) {
   EXPECT_THAT(get_environment("t/S1"), ElementsAre("sample=S1", "uid=7"));
 }
 
+TEST_F(TaskInputsTest, RefusesLookupOfColumnThatColumnsOmits) {
+  write_text("s.csv", "sample,sex\nS1,male\n");
+  const std::string job = "tables = 's.csv'\n[tasks.t]\nfor = 'sample'\ncolumns = []\n";
+  for (const char* keys : {"command = 'x ${sex:-female}'", "command = 'printenv sex'"}) {
+    EXPECT_THAT(get_error("job.toml", job + keys), HasSubstr("which is not in \"columns\"")) << keys;
+    EXPECT_NO_FATAL_FAILURE(load_job("job.toml", job + keys + "\nenv.sex = ''")) << keys;
+  }
+}
+
 TEST_F(TaskInputsTest, RefusesReservedVariableThatMayMeanColumn) {
   write_text("s.csv", "sample,USER\nS1,ann\n");
   const std::string job = "tables = 's.csv'\n[tasks.t]\nfor = 'sample'\n";
