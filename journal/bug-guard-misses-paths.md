@@ -11,7 +11,7 @@ A cell that `[files]` uploads was exempt in every step, also in one that reads i
 from its upload, whose fingerprints cover its content.
 
 **Tests:** `ExternalTableTest.SuggestsEachAbsolutePathOrUrl`, `SuggestsPathsInTheHomeDirectoryWithoutTheirExpansion` and
-`SuggestsAnUploadedCellForTheStepsThatDoNotDescendFromTheUpload`.
+`SuggestsAnUploadedCellForTheStepsThatDoNotDescendFromTheUpload`, and `test_cell_that_another_step_uploads_needs_an_entry_where_it_is_read_in_place`.
 
 **Rejected:** Exempting only the steps that list the upload would refuse every pipeline, because later steps get all columns. Looking
 for the variable in the command misses a script that reads it.

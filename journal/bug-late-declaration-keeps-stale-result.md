@@ -16,7 +16,9 @@ for a renamed directory and for a link inside a directory.
 that 0.5.0 recorded and that differs now. `--rerun-external` also revokes what 0.6.0 has accepted.
 
 **Tests:** `test_entries_that_are_declared_later_need_a_choice`, `test_new_entry_of_a_gather_is_not_kept_without_a_choice`,
-`test_entry_that_is_declared_later_is_not_trusted_after_a_switch_to_an_older_file`, `test_rerun_external_revokes_the_choice_to_keep`
+`test_entry_that_is_declared_later_is_not_trusted_after_a_switch_to_an_older_file`, `test_rerun_external_revokes_the_choice_to_keep`,
+`test_directory_that_is_declared_later_is_not_trusted_after_a_switch_of_its_link`, `test_copy_of_the_results_hides_no_change_of_an_unrecorded_file`,
+`test_new_entry_of_a_toml_step_that_lists_all_entries_needs_a_choice`, `test_changed_file_without_a_recorded_change_is_not_kept_without_a_choice`
 and `test_new_external_entry_recomputes_a_container_that_could_not_see_it`.
 
 **Rejected:** Always recomputing would cost a finished cohort for adding the table that a refusal demands. An unchanged record of 0.5.0

@@ -196,6 +196,50 @@ def test_entry_that_is_declared_later_is_not_trusted_after_a_switch_to_an_older_
     assert read_tree(results) == {"call/x": "new"}
 
 
+def test_directory_that_is_declared_later_is_not_trusted_after_a_switch_of_its_link(cluster, results, tmp_path):
+    for name in ("old", "new"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "ref").write_text(name)
+    (link := tmp_path / "current").symlink_to("old")
+    (tmp_path / "references").mkdir()
+    (tmp_path / "references/ref").symlink_to(link / "ref")
+    task = make_task("call", f"cat {tmp_path}/references/ref > out/x")
+    resume_tasks(cluster, results, {}, [task])
+    link.unlink()
+    link.symlink_to("new")
+    job = ({"references": str(tmp_path / "references")}, [task | {"inputs": ["external/references"]}])
+    assert "new entries of [external]: references." in resume_tasks(cluster, results, *job, exit_code=2)
+    resume_tasks(cluster, results, *job, "--rerun-external=references")
+    assert read_tree(results) == {"call/x": "new"}
+
+
+def test_cell_that_another_step_uploads_needs_an_entry_where_it_is_read_in_place(project):
+    def write_job(has_entry):
+        project.write_job(*["reads"] * has_entry, has_table=has_entry)
+        text = project.job_file.read_text().replace(f'env.REF = "{project.directory}/ref"', 'files.upload = "{fastq}"')
+        step = "[tasks.qc]\nfor = 'sample'\ninputs = 'files/upload'\ncommand = 'test -s in/files/upload'\n"
+        project.job_file.write_text(text.replace(' "$REF"', "") + step)
+
+    write_job(has_entry=False)
+    project.resume()
+    project.replace_file("A", "new")
+    assert "In the inputs of align" in project.resume(exit_code=2).stderr
+    write_job(has_entry=True)
+    project.resume("--rerun-external=reads")
+    assert project.read_call() == "newB"
+
+
+def test_new_entry_of_a_toml_step_that_lists_all_entries_needs_a_choice(project):
+    """Like an aligner, the command uses a file beside the reference if that exists."""
+    step = "inputs = 'external/*'\noutputs = 'o'\nresults = 'o'\ncommand = 'cat in/external/ref* > out/o'\n"
+    project.job_file.write_text(f"external = {{ref = 'A'}}\n[tasks.call]\n{step}")
+    project.resume()
+    project.job_file.write_text(f"external = {{ref = 'A', 'ref.alt' = 'B'}}\n[tasks.call]\n{step}")
+    assert "new entries of [external]: ref.alt." in project.resume(exit_code=2).stderr
+    project.resume("--rerun-external=ref.alt")
+    assert project.read_call() == "AB"
+
+
 def test_old_file_of_a_new_sample_outdates_a_task_that_gathers_the_entry(project):
     (project.directory / "gather.sh").write_text("cat in/external/*/reads > out/o")
     project.job_file.write_text("""

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -67,6 +68,21 @@ def test_changed_file_without_a_recorded_change_is_not_kept_without_a_choice(pro
     assert project.read_call() == "A-B-"
 
 
+@pytest.mark.parametrize(("copy_option", "is_changed"), [("-a", False), ("-a", True), ("-r", True)])
+def test_copy_of_the_results_hides_no_change_of_an_unrecorded_file(project, copy_option, is_changed):
+    run_earlier_release(project, "A", "B")
+    if is_changed:
+        project.replace_file("ref", "-")
+    original = project.results.rename(project.directory / "original")
+    subprocess.run(["cp", copy_option, original, project.results], check=True)
+    project.write_job("reads", "ref")
+    assert "new entries of [external]: ref." in project.resume("--keep-external=reads", exit_code=2).stderr
+    choices = ["--keep-external=reads", "--rerun-external=ref"] if is_changed else [KEEP]
+    assert project.list_remaining_tasks(*choices) == (ALL_TASKS if is_changed else [])
+    project.resume(*choices)
+    assert project.read_call() == ("A-B-" if is_changed else "A.B.")
+
+
 def test_job_that_was_submitted_without_the_directory_is_not_kept_without_a_choice(cluster, results, tmp_path):
     program = tmp_path / "program"
     program.write_text("old")
@@ -75,12 +91,12 @@ def test_job_that_was_submitted_without_the_directory_is_not_kept_without_a_choi
     cluster.run("submit", job)
     wait_until(lambda: cluster.get_status(1)["state"] == "collecting")
     program.write_text("new")
-    cluster.run("submit", job, "--results", results, "--access", tmp_path / "missing", exit_code=None)
     cluster.run("collect", 1, "--results", results)
     manifest = results / ".handoff/manifest"
     manifest.write_text(re.sub(r"^(submitted|indexes)\t.*\n", "", manifest.read_text(), flags=re.MULTILINE))
     job = cluster.write_job(f"external.program = '{program}'\n{step}inputs = ['external/program']")
-    cluster.run("run", job, "--results", results, "--resume", exit_code=2)
+    refusal = cluster.run("run", job, "--results", results, "--resume", exit_code=2).stderr
+    assert "new entries of [external]: program." in refusal
     cluster.run("run", job, "--results", results, "--resume", "--rerun-external=program")
     assert read_tree(results) == {"read/o": "new"}
 
