@@ -7,7 +7,8 @@ A gate of the form `if [ "$(wc -l < in/files/reads)" ...` rejected every sample 
 
 **Cause:** The layout of such an input depends on all rows of the step, and nothing compared it with the earlier one.
 
-**Fix:** The manifest records each such layout with a hash of the command. A resume with the same command and the other layout is refused, in
+**Fix:** A resume is refused if a task has not run with its fingerprint, but with the one that it has in the other layout. So that a second change
+in the same resume hides nothing, the manifest also records the layouts with which each command was submitted, and a new one is refused. Both hold in
 both directions and also for `[external]`. The message names the task and two remedies: undo the rows, or edit the command.
 
 **Test:** `test_row_that_moves_the_inputs_of_other_samples_refuses_the_resume`, which follows both remedies.
@@ -15,5 +16,6 @@ both directions and also for `[external]`. The message names the task and two re
 **Rejected:** Keeping the recorded paths of unchanged tasks cannot agree with a fresh run. A layout per task would, but breaks every command that
 reads `in/files/*/reads` in a mixed cohort.
 
-**Cost:** A command that already finds both layouts needs an edit too, and the step is still recomputed. A directory has the records only after
-one submit of this release.
+**Cost:** A command that already finds both layouts needs an edit too, and the step is still recomputed. A move that comes with
+a change of every task of the step, such as a new reference, passes in the first resume of a directory of 0.6.0, and if the command has
+been submitted with both layouts.

@@ -162,7 +162,7 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, store, manifest, options));
   print_choices(resumed.choices);
   absl::Status choice_status = check_external_table(job, resumed.kept_task_count > 0 || options.held_job, print_notice);
-  choice_status.Update(check_input_layouts(job, *manifest));
+  choice_status.Update(check_input_layouts(job, *manifest, arguments.entry_choices));
   choice_status.Update(check_entries_chosen(resumed.declarations.undecided_entries));
   choice_status.Update(check_variables_chosen(resumed));
   choice_status.Update(check_external_inputs_present(*resumed.job.graph));
@@ -184,7 +184,7 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
 
 absl::StatusOr<ResumedJob> plan_selection(const CommonArguments& common, const JobArguments& arguments,
                                           const CompiledJob& job, ResultStore& store, Manifest* manifest) {
-  HANDOFF_RETURN_IF_ERROR(check_input_layouts(job, *manifest));
+  HANDOFF_RETURN_IF_ERROR(check_input_layouts(job, *manifest, arguments.entry_choices));
   ResumeOptions options{.reruns_checks = true};
   HANDOFF_ASSIGN_OR_RETURN(WorkerEnvironment environment, fetch_environment(common, arguments));
   options.environment = std::move(environment.digests);

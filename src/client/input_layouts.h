@@ -9,10 +9,13 @@
 
 namespace handoff {
 
-// Returns the lines for the CompiledJob::input_layouts that differ from the last ones in `manifest`.
+// Returns the lines for the CompiledJob::input_layouts that `manifest` lacks.
 std::string format_layout_lines(const CompiledJob& job, const Manifest& manifest);
 
-// Fails if a step that leads to a recorded result has the command of the last submit, but other input paths.
-absl::Status check_input_layouts(const CompiledJob& job, const Manifest& manifest);
+// Fails if a task that leads to a recorded result has not run with its present input paths, and either has run with
+// another layout, or belongs to a step whose command was submitted only with another one. `entry_choices` is as for
+// resolve_fingerprints.
+absl::Status check_input_layouts(const CompiledJob& job, const Manifest& manifest,
+                                 const VariableChoices& entry_choices);
 
 }  // namespace handoff

@@ -27,9 +27,8 @@
 // - `declared`: The external inputs that FINGERPRINT stands for, each a hash of its name, path and version; the last
 //   line counts. Without them, the task has BASE_FINGERPRINT. A task keeps an earlier fingerprint with
 //   --keep-external.
-// - `layout`: KEY stands for a step, an entry and a column. VALUE has a hash of the step's command, and as its lowest
-// bit
-//   whether that column is a directory in the entry's paths; the last line counts.
+// - `layout`: KEY stands for a step, its command, an entry and a column. VALUE has bit 0 if a submit had no directory
+//   for that column in the entry's paths, and bit 1 if a submit had one; the last line counts.
 // - `submitted`: The job with TOKEN has the `external` and `indexes` lines before this one. TIME_NS, since 1970, is
 //   that of its submit.
 // - `supplied`: The job with TOKEN has kept or may have adopted these tasks of the job with EARLIER_TOKEN, despite an

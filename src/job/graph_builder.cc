@@ -251,10 +251,21 @@ TaskIndex GraphBuilder::add_task(uint32_t template_index, uint32_t output_list, 
   return task;
 }
 
+void GraphBuilder::add_input_layout(InputLayout layout) {
+  for (TaskIndex task = layout.first_producer; task < layout.first_producer + layout.producer_count; ++task) {
+    const auto path_hash = external_path_hashes_.find(task);
+    if (path_hash == external_path_hashes_.end()) break;
+    const auto values = data_.get_axis_values(task);
+    layout.external_values[path_hash->second].assign(values.begin(), values.end());
+  }
+  input_layouts_.push_back(std::move(layout));
+}
+
 TaskIndex GraphBuilder::add_file(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
                                  std::string_view path, std::string location) {
   const TaskIndex task = add_task(template_index, output_list, values);
   if (external_table_.has_begun()) {
+    external_path_hashes_[task] = hash_bytes(path).low;
     external_table_.add_path(job_path_, path, std::move(location));
     return task;
   }

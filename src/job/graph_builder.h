@@ -44,7 +44,8 @@ class GraphBuilder {
   void add_warning(std::string_view location, std::string_view message);
   // Records that the job is read from `path`, so that no result replaces that file.
   void add_source_path(const std::string& path);
-  void add_input_layout(InputLayout layout) { input_layouts_.push_back(std::move(layout)); }
+  // Sets InputLayout::external_values.
+  void add_input_layout(InputLayout layout);
   // Returns the index of the array, which may exist already.
   uint32_t add_array(std::string_view name, uint32_t max_concurrent);
   // `variable_names` is a list, as in TaskTemplate.
@@ -130,6 +131,7 @@ class GraphBuilder {
   std::vector<File> files_;
   std::vector<std::string> warnings_;
   std::vector<InputLayout> input_layouts_;
+  absl::flat_hash_map<TaskIndex, uint64_t> external_path_hashes_;  // By provisional task.
   ExternalTable external_table_;
   ContainerTable container_table_{job_path_};
   std::optional<JobFormat> suggestion_format_;  // Set if the job file has no [external] table.

@@ -1,5 +1,4 @@
 #include "job/input_matcher.h"
-#include "base/checksum.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -8,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/checksum.h"
 #include "job/input_scope.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
@@ -124,10 +124,11 @@ class InputMatcher {
       const AxisId axis = producer_.axes[index];
       if (contains_axis(scope_.matched_axes, axis) || !is_row_attribute(axis)) continue;
       const bool has_directory = (mask_ >> index & 1) != 0;
-      context_.builder.add_input_layout({std::string(context_.consumer.name),
-                                         fmt::format("{}/{}", section_->name, producer_.name),
-                                         std::string(context_.space.get_name(axis)), command_hash, has_directory,
-                                         has_directory ? find_gathering_task(axis) : ""});
+      context_.builder.add_input_layout(
+          {std::string(context_.consumer.name), fmt::format("{}/{}", section_->name, producer_.name),
+           std::string(context_.space.get_name(axis)), command_hash, has_directory,
+           has_directory ? find_gathering_task(axis) : "", context_.consumer.first_task, context_.consumer.task_count,
+           producer_.first_task, producer_.task_count, mask_, static_cast<AxisMask>(1 << index)});
     }
   }
 

@@ -24,6 +24,14 @@ struct InputLayout {
   uint64_t command_hash = 0;  // Also of the names in `for`.
   bool has_directory = false;
   std::string gathering_task;  // With `has_directory`, one that has several values, if that is known.
+  TaskIndex first_task = 0;    // Of the step.
+  uint32_t task_count = 0;
+  TaskIndex first_producer = 0;  // Of the entry. Those of [external] are no tasks of the finished graph.
+  uint32_t producer_count = 0;
+  AxisMask input_mask = 0;   // The entry's axes that are directories in this step.
+  AxisMask column_mask = 0;  // The bit of `column` in such a mask.
+  // For an entry of [external], the axis values of each path by ExternalRecord::path_hash.
+  std::map<uint64_t, std::vector<StringId>> external_values;
 };
 
 struct CompiledJob {
