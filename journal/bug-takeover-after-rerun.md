@@ -1,13 +1,19 @@
-# A takeover mishandles a rerun of the held job (open)
+# A takeover at a URL left adopted results outdated
 
-**Found by** a tester, which is a model, on 0.6.0.
+**Found by** a tester, which is a model, on 0.6.0: `takeover_leaves_export_outdated`.
 
-**Symptom.** After a held job had rerun a random task, its resume discarded the held outputs and failed. With a results URL it finished, but the next
-resume ran tasks again.
+**Symptom.** A held job with a results URL had rerun a random task. Its takeover exited with 0, but the next resume ran tasks again, also those with
+`rerun = "never"`, and replaced their results. [bug-takeover-rejects-rerun-of-held-job.md](bug-takeover-rejects-rerun-of-held-job.md) has the form for a directory.
 
-**Cause.** `collect_until_end` does not call `renew_rerun_records` for a held job, so the manifest keeps the first attempt's digest. `adopt_commit`
-writes no receipt, so `format_result_lines` never renews the revisions.
+**Cause.** `adopt_commit` writes no receipt for a result that the location already has, so its record kept a revision from before the rerun.
 
-**Open.** No fix was tried. Proposed rule: A hold and an adoption renew the records of reruns, as the end of a job does.
+**Fix.** The replay of a finished takeover renews the records that it has kept, if only a rerun in the job that delivered them has outdated them.
+A record keeps its job, and so its environment.
 
-**Tests.** In `tests/known_bugs`: `resume/takeover_rejects_rerun_of_held_job.py`, `resume/takeover_leaves_export_outdated.py`.
+**Test.** `test_takeover_adopts_a_rerun_that_has_changed_no_delivered_result[url]`.
+
+**Rejected.** Exporting the result again needs a copy that the held job may have released. Renewing every kept record could pass results of
+two versions of an ancestor for current, because a third job may have recorded a digest that the takeover has not adopted.
+
+**Cost.** One pass over the manifest's results after a takeover. If a third job has changed a digest since the delivery, or if no client reads the
+receipts while the scheduler knows the takeover, the next resume still recomputes those results.

@@ -64,18 +64,48 @@ std::string format_check_lines(JobKey job, Receipts receipts, const pb::JobStatu
   return lines;
 }
 
+// A takeover writes no receipt for an adopted result that the location already has. Once it has finished, those results
+// agree with its outputs, so a rerun in the job that delivered them no longer outdates them. Each record keeps its job,
+// whose environment it has.
+std::string format_renewal_lines(JobKey job, const Manifest& manifest) {
+  // The takeover may have adopted other outputs than those of a third job's digest.
+  const auto has_foreign_change = [&](const ResultRecord& record) {
+    return std::ranges::any_of(manifest.change_revisions, [&](const auto& entry) {
+      return entry.first != job.token && entry.first != record.job.token && entry.second > record.revision;
+    });
+  };
+  const auto has_own_change = [&](const ResultRecord& record) {
+    const auto entry = manifest.change_revisions.find(record.job.token);
+    return entry != manifest.change_revisions.end() && entry->second > record.revision;
+  };
+  std::map<JobKey, std::string> lines_by_job;
+  std::vector<uint64_t> indexes;
+  for (auto [path, record] : manifest.results) {
+    if (!manifest.is_kept(job.token, record) || !has_own_change(record) || has_foreign_change(record)) continue;
+    record.revision = manifest.revision;
+    lines_by_job[record.job] += format_result_line(path, record);
+    indexes.push_back(manifest.result_line_count + indexes.size());
+  }
+  if (indexes.empty()) return "";
+  std::string lines;
+  for (const auto& [earlier_job, result_lines] : lines_by_job) lines += format_job_line(earlier_job) + result_lines;
+  return lines + format_job_line(job) + format_kept_line(job.token, std::move(indexes));
+}
+
 }  // namespace
 
 uint64_t hash_stored_version(std::string_view version) { return version.empty() ? 0 : hash_bytes(version).low | 1; }
 
 void replay_receipts(JobKey job, Receipts receipts, const pb::JobStatus& status, const Manifest& manifest,
                      absl::FunctionRef<void(const std::string&)> append_lines) {
-  if (receipts.empty() && status.unreproduced_fingerprints().empty()) return;
+  const bool is_finished_takeover = are_last_receipts_current(status) && status.adopted_task_count() > 0;
+  if (receipts.empty() && status.unreproduced_fingerprints().empty() && !is_finished_takeover) return;
   // The environment of a job only gains values, so the last receipt has all of them.
   append_lines(format_job_line(job) +
                (receipts.empty() ? "" : format_environment_line(job.token, receipts.back().commit().environment())));
   append_lines(format_result_lines(job, receipts, status, manifest));
   append_lines(format_check_lines(job, receipts, status, manifest));
+  if (is_finished_takeover) append_lines(format_renewal_lines(job, manifest));
 }
 
 }  // namespace handoff

@@ -100,11 +100,12 @@ command = '''WAIT; test -e ROOT/fixed; cp in/split/chunk out/o'''
 """
 
 
-def test_takeover_adopts_a_rerun_that_has_changed_no_delivered_result(start_cluster, results, tmp_path):
+@pytest.mark.parametrize("scheme", ["", "file://"], ids=["directory", "url"])
+def test_takeover_adopts_a_rerun_that_has_changed_no_delivered_result(start_cluster, results, tmp_path, scheme):
     cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "2s"])
     text = UNCHANGED_RESULTS_JOB.replace("ROOT", str(tmp_path))
     job = cluster.write_job(text.replace("WAIT", make_wait_command(tmp_path / "gate")))
-    command = ["run", job, "--results", results, "--resume"]
+    command = ["run", job, "--results", f"{scheme}{results}", "--resume"]
     client = cluster.spawn("run", *command)
     wait_until(lambda: (results / "report/o").exists() and cluster.get_status(1)["delivered_result_count"] == 2)
     (worker,) = cluster.workers.values()
