@@ -21,7 +21,6 @@ import time
 from scenario import (
     IS_CONTROL,
     MEBIBYTE,
-    exit_stack,
     holds_within,
     make_task,
     make_wait_command,
@@ -44,13 +43,18 @@ def serve_requests(device):
                 os.write(device, struct.pack("IiQ", 16, -errno.EIO, request_id))
 
 
+@contextlib.contextmanager
 def mount_failed_server(directory):
     libc = ctypes.CDLL(None)
     device = os.open("/dev/fuse", os.O_RDWR)
     options = f"fd={device},rootmode=40000,user_id=0,group_id=0".encode()
     assert libc.mount(b"failed", bytes(directory), b"fuse", ctypes.c_ulong(0), options) == 0
-    exit_stack.callback(libc.umount2, bytes(directory), MNT_FORCE_AND_DETACH)
     threading.Thread(target=serve_requests, args=[device], daemon=True).start()
+    try:
+        yield
+    finally:
+        # Even a killed worker does not exit before its requests are aborted.
+        libc.umount2(bytes(directory), MNT_FORCE_AND_DETACH)
 
 
 def show_bug(cluster):
@@ -63,8 +67,12 @@ def show_bug(cluster):
         make_task(f"t{index}", f"{make_wait_command(gate)}; head -c 1M /dev/urandom > out/x") for index in range(20)
     ]
     job_id = cluster.submit(tasks, "--results", f"file://{shared}/results")
-    mount_failed_server(shared)
-    gate.touch()
+    with mount_failed_server(shared):
+        gate.touch()
+        return "; ".join(list_problems(cluster, job_id, shared))
+
+
+def list_problems(cluster, job_id, shared):
     problems = []
     if not holds_within(lambda: str(shared) in str(cluster.get_status(job_id)["notes"]), 15):
         problems.append("status has no note on the outage after 15 s")
@@ -83,7 +91,7 @@ def show_bug(cluster):
     status = wait_for_job_end(cluster, cluster.submit([make_task("t", "touch out/x", results=[])]), 10)
     if status["state"] != "finished":
         problems.append(f"after a scheduler restart, a job without storage has notes={status['notes']}")
-    return "; ".join(problems)
+    return problems
 
 
 run_scenario(show_bug)
