@@ -7,6 +7,7 @@
 
 #include "client/path_index.h"
 #include "client/result_locations.h"
+#include "job/external_table.h"
 #include "job/local_files.h"
 #include "protocol/client.pb.h"
 #include "storage/url.h"
@@ -115,7 +116,9 @@ absl::Status check_live_versions(const JobGraph& graph, const Manifest& manifest
     versions[state.path_hashes(index)] = state.version_hashes(index);
   const GraphData& data = graph.get_data();
   for (const ExternalRecord& record : data.external_records) {
-    if (record.version_hash == 0 || versions[record.path_hash] == record.version_hash) continue;
+    const auto size = versions.find(make_size_key(record, record.version_hash, RecordedSize::kLast));
+    const bool has_other_size = size != versions.end() && size->second != hash_sized_version(data, record);
+    if (record.version_hash == 0 || (versions[record.path_hash] == record.version_hash && !has_other_size)) continue;
     return describe_outdated_job(job, fmt::format("input external/{} has changed: {}", data.get_string(record.name),
                                                   describe_url(data.get_string(record.location))));
   }

@@ -1,5 +1,7 @@
 #include "client/external_fingerprints.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -131,9 +133,20 @@ class FingerprintResolver {
 
  private:
   uint64_t hash_input(const ExternalRecord& record) const {
-    const auto recorded = record.version_hash == 0 ? records_.versions.find(record.path_hash) : records_.versions.end();
-    return hash_external_input(data_, record,
-                               recorded == records_.versions.end() ? record.version_hash : recorded->second);
+    const bool is_missing = record.version_hash == 0;
+    const uint64_t version_hash = is_missing ? find_recorded_hash(record.path_hash) : record.version_hash;
+    const uint64_t sized_hash = is_missing
+                                    ? find_recorded_hash(make_size_key(record, version_hash, RecordedSize::kLast))
+                                    : hash_sized_version(data_, record);
+    // The first size of an ETag is left out, so that the results of release 0.6.0 keep their fingerprints.
+    const uint64_t first_hash =
+        sized_hash == 0 ? 0 : find_recorded_hash(make_size_key(record, version_hash, RecordedSize::kFirst));
+    return hash_external_input(data_, record, first_hash == 0 || first_hash == sized_hash ? version_hash : sized_hash);
+  }
+
+  uint64_t find_recorded_hash(uint64_t key) const {
+    const auto entry = records_.versions.find(key);
+    return entry == records_.versions.end() ? 0 : entry->second;
   }
 
   std::span<const uint64_t> get_declared_hashes(uint64_t fingerprint) const {
@@ -245,6 +258,16 @@ std::vector<bool> find_tasks_with_records(const JobGraph& graph, const Manifest&
   return has_record;
 }
 
+std::string format_first_size_lines(const GraphData& data, const OutsideRecords& records) {
+  std::string lines;
+  for (const ExternalRecord& record : data.external_records) {
+    const uint64_t key = make_size_key(record, record.version_hash, RecordedSize::kFirst);
+    if (const uint64_t hash = hash_sized_version(data, record); hash != 0 && !records.versions.contains(key))
+      lines += fmt::format("sources\t{:x}:{:x}\tend\n", key, hash);
+  }
+  return lines;
+}
+
 }  // namespace
 
 absl::StatusOr<ResolvedDeclarations> resolve_fingerprints(const Manifest& manifest,
@@ -279,6 +302,7 @@ absl::StatusOr<ResolvedDeclarations> resolve_fingerprints(const Manifest& manife
     }
     resolve_graph(/*keeps_undecided=*/false);
   }
+  declarations.lines += format_first_size_lines(graph->get_data(), manifest.outside);
   if (job->complete_graph == nullptr) {
     job->graph = resolved;
   } else {

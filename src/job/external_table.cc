@@ -11,6 +11,7 @@
 #include "job/names.h"
 #include "job/source_reader.h"
 #include "protocol/task_spec.h"
+#include "storage/source_version.h"
 #include "storage/url.h"
 
 namespace handoff {
@@ -122,12 +123,13 @@ void ExternalTable::extract_inputs(const WarningSink& add_warning, GraphData* da
     if (!source.ok() && !absl::IsNotFound(source.status()))
       reject_at(path->error_location, "cannot read external/{}: {}", name, get_message(source.status()));
     const std::string_view version = source.ok() ? std::string_view(source->version()) : kAbsentVersion;
+    const std::string full_version = source.ok() ? format_external_version(*source) : std::string(version);
     if (!source.ok() && !is_optional && missing_count++ == 0) missing_path = path;
     data->external_records.push_back({.path_hash = hash_bytes(path->text).low,
                                       .version_hash = source.ok() || is_optional ? hash_bytes(version).low | 1 : 0,
                                       .name = data->append_string(name),
                                       .location = data->append_string(path->location),
-                                      .version = data->append_string(version),
+                                      .version = data->append_string(full_version),
                                       .entry_offset = entry_offset});
   }
   for (size_t index = 0; index < locations.size(); ++index) {
@@ -146,6 +148,15 @@ uint64_t hash_external_listing(std::string_view step_name, std::string_view entr
 
 uint64_t hash_external_input(const GraphData& data, const ExternalRecord& record, uint64_t version_hash) {
   return mix_bits(mix_bits(hash_bytes(data.get_string(record.name)).low + mix_bits(record.path_hash)) + version_hash);
+}
+
+uint64_t hash_sized_version(const GraphData& data, const ExternalRecord& record) {
+  const uint64_t hash = hash_bytes(data.get_string(record.version)).low | 1;
+  return record.version_hash == 0 || hash == record.version_hash ? 0 : hash;
+}
+
+uint64_t make_size_key(const ExternalRecord& record, uint64_t version_hash, RecordedSize size) {
+  return mix_bits(mix_bits(record.path_hash + static_cast<uint64_t>(size)) + version_hash);
 }
 
 uint64_t add_external_hashes(uint64_t base_fingerprint, std::span<const uint64_t> input_hashes) {

@@ -76,6 +76,16 @@ uint64_t hash_external_listing(std::string_view step_name, std::string_view entr
 // Identifies an input of a task by its name, its path and `version_hash`, which is as in ExternalRecord.
 uint64_t hash_external_input(const GraphData& data, const ExternalRecord& record, uint64_t version_hash);
 
+// ExternalRecord::version_hash has the strong ETag of an HTTP URL without the size, as in release 0.6.0. This returns a
+// hash of both, or 0 if `record` has another kind of version.
+uint64_t hash_sized_version(const GraphData& data, const ExternalRecord& record);
+
+// Among the sizes that submits have seen for one URL and ETag. The values are part of the manifest's format.
+enum class RecordedSize { kFirst = 1, kLast = 2 };
+
+// Returns the key under which that hash is recorded in place of a path_hash.
+uint64_t make_size_key(const ExternalRecord& record, uint64_t version_hash, RecordedSize size);
+
 // Returns the fingerprint of a task that has `base_fingerprint` without its external inputs. `input_hashes` are from
 // hash_external_input, in any order.
 uint64_t add_external_hashes(uint64_t base_fingerprint, std::span<const uint64_t> input_hashes);

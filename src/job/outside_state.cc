@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "job/external_table.h"
 #include "job/names.h"
 #include "job/sample_sheet.h"
 
@@ -48,6 +49,10 @@ void add_outside_entry(const GraphData& data, size_t index, pb::OutsideState* st
     if (record.version_hash == 0) return;
     state->add_path_hashes(record.path_hash);
     state->add_version_hashes(record.version_hash);
+    if (const uint64_t sized_hash = hash_sized_version(data, record); sized_hash != 0) {
+      state->add_path_hashes(make_size_key(record, record.version_hash, RecordedSize::kLast));
+      state->add_version_hashes(sized_hash);
+    }
   } else if (index < first_task) {
     state->add_listing_hashes(data.external_listings[index - first_listing]);
   } else if (const TaskIndex task = index - first_task; data.get_template(task).arguments != kEmptyString) {

@@ -42,7 +42,7 @@ std::optional<pb::AttemptExit> check_external_inputs(Storage& storage, const pb:
   for (int index = 0; index < spec.external_inputs_size(); ++index) {
     const pb::ExternalInput& input = spec.external_inputs(index);
     const absl::StatusOr<pb::VersionedSource>& source = sources[index];
-    const std::string_view version = source.ok() ? std::string_view(source->version()) : kAbsentVersion;
+    const std::string version = source.ok() ? format_external_version(*source) : std::string(kAbsentVersion);
     pb::AttemptExit exit;
     if (!source.ok() && !absl::IsNotFound(source.status())) {
       exit.set_outcome(absl::IsUnavailable(source.status()) ? pb::OUTCOME_STORAGE_UNAVAILABLE : pb::OUTCOME_FAILED);
@@ -50,7 +50,8 @@ std::optional<pb::AttemptExit> check_external_inputs(Storage& storage, const pb:
           fmt::format("cannot check input external/{} {}: {}", input.name(), phase, get_message(source.status())));
       return exit;
     }
-    if (version == input.source().version()) continue;
+    // The graphs of release 0.6.0 have an ETag without the size.
+    if (version == input.source().version() || (source.ok() && source->version() == input.source().version())) continue;
     exit.set_outcome(pb::OUTCOME_SOURCE_CHANGED);
     exit.set_message(fmt::format("input external/{} has changed since the submit: {} has version={} {} instead of {}",
                                  input.name(), describe_url(locations[index]), version, phase,

@@ -20,6 +20,8 @@ HttpHeaders make_metadata(const ArchiveMember& member) {
   HttpHeaders headers;
   if (member.is_executable) headers[kExecutableHeader] = std::to_string(1);
   if (!member.link_target.empty()) headers[kLinkHeader] = escape_url_text(member.link_target, "/");
+  if (!member.is_directory && std::filesystem::path(member.name).filename() == kEmptyDirectoryMarker)
+    headers[kNotMarkerHeader] = std::to_string(1);
   return headers;
 }
 

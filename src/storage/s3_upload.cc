@@ -53,8 +53,9 @@ absl::Status copy_object(S3Client& client, std::string_view source_url, const Ob
                          std::string_view target_url) {
   HANDOFF_ASSIGN_OR_RETURN(HttpResponse description, request_headers(client, source_url));
   // A link and an executable bit exist only in the metadata.
-  std::erase_if(description.headers,
-                [](const auto& header) { return header.first != kExecutableHeader && header.first != kLinkHeader; });
+  std::erase_if(description.headers, [](const auto& header) {
+    return header.first != kExecutableHeader && header.first != kLinkHeader && header.first != kNotMarkerHeader;
+  });
   HANDOFF_ASSIGN_OR_RETURN(S3Upload upload, S3Upload::start(client, target_url, std::move(description.headers)));
   UploadReader no_bytes(target_url, -1, {0, hash_bytes("")});
   absl::Status status =

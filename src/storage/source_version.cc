@@ -10,6 +10,7 @@
 #include "storage/parallel_calls.h"
 #include "storage/progress_timeout.h"
 #include "storage/s3_metadata.h"
+#include "storage/s3_upload.h"
 #include "storage/storage_errors.h"
 
 namespace handoff {
@@ -78,6 +79,15 @@ absl::Status check_entry_names(std::string_view url, const std::vector<ObjectInf
   return absl::OkStatus();
 }
 
+absl::StatusOr<bool> is_empty_directory_marker(Storage& storage, std::string_view url, const ObjectInfo& entry) {
+  if (!has_scheme(url, UrlScheme::kS3) || entry.size_bytes > 0 ||
+      fs::path(entry.name).filename() != kEmptyDirectoryMarker)
+    return false;
+  HANDOFF_ASSIGN_OR_RETURN(const HttpResponse response,
+                           request_headers(*storage.get_s3_client(), join_url(url, entry.name)));
+  return response.get_header(kNotMarkerHeader).empty();
+}
+
 // Returns the entries that stand for symbolic links.
 absl::StatusOr<std::vector<ObjectInfo>> download_entries(Storage& storage, std::string_view url,
                                                          std::vector<ObjectInfo> entries, const fs::path& directory) {
@@ -87,9 +97,9 @@ absl::StatusOr<std::vector<ObjectInfo>> download_entries(Storage& storage, std::
     ObjectInfo& entry = entries[index];
     const fs::path path = directory / entry.name;
     HANDOFF_RETURN_IF_ERROR(make_directories(path.parent_path()));
-    if (entry.is_directory || !entry.link_target.empty() ||
-        (path.filename() == kEmptyDirectoryMarker && entry.size_bytes == 0))
-      return absl::OkStatus();
+    if (entry.is_directory || !entry.link_target.empty()) return absl::OkStatus();
+    HANDOFF_ASSIGN_OR_RETURN(const bool is_marker, is_empty_directory_marker(storage, url, entry));
+    if (is_marker) return absl::OkStatus();
     HANDOFF_ASSIGN_OR_RETURN(entry.link_target,
                              download_to_path(storage, join_url(url, entry.name), {entry.version}, path));
     return absl::OkStatus();
@@ -192,6 +202,13 @@ std::vector<absl::StatusOr<pb::VersionedSource>> read_source_versions(Storage& s
     if (absl::IsCancelled(source.status()) && !outage.ok()) source = outage;
   }
   return sources;
+}
+
+std::string format_external_version(const pb::VersionedSource& source) {
+  const bool is_http =
+      has_scheme(source.location(), UrlScheme::kHttp) || has_scheme(source.location(), UrlScheme::kHttps);
+  if (!is_http || source.version().starts_with(fmt::format("{}@", source.size_bytes()))) return source.version();
+  return fmt::format("{} ({} bytes)", source.version(), source.size_bytes());
 }
 
 absl::Status check_source_version(Storage& storage, const pb::VersionedSource& source, TimeUs mount_timeout_us) {

@@ -36,6 +36,10 @@ std::vector<absl::StatusOr<pb::VersionedSource>> read_source_versions(Storage& s
                                                                       std::span<const std::string> locations,
                                                                       TimeUs mount_timeout_us = kMountTimeoutUs);
 
+// Returns the version of `source`, with its size if that version is the strong ETag of an HTTP URL. An ETag is unique
+// only within one resource, and a redirect may lead to another.
+std::string format_external_version(const pb::VersionedSource& source);
+
 // Returns kFailedPrecondition if `source` has another version now, and kNotFound if it is gone.
 absl::Status check_source_version(Storage& storage, const pb::VersionedSource& source,
                                   TimeUs mount_timeout_us = kMountTimeoutUs);

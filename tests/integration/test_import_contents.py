@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from faulty_proxy import Fault
-from harness import BINARY, read_tree, run_handoff
+from harness import BINARY, make_wait_command, read_tree, run_handoff, wait_until
 
 PART_BYTES = 8 << 20
 
@@ -94,6 +94,47 @@ def test_source_with_another_size_and_the_same_etag_has_changed(web_server, clus
     assert read_tree(results) == {}
 
 
+def write_external_job(cluster, url, command):
+    task = {"name": "read", "command": command, "inputs": ["external/source"], "outputs": ["x"], "results": ["x"]}
+    return cluster.write_job([{"external": {"source": url}}, task])
+
+
+def test_external_url_with_another_size_and_the_same_etag_outdates_results(web_server, cluster, results):
+    job = write_external_job(cluster, f"{web_server.url}/a", "echo $HANDOFF_JOB_ID > out/x")
+
+    def resume_job(reply):
+        web_server.answer_request = lambda *_: reply
+        cluster.run("run", job, "--results", results, "--resume")
+        return read_tree(results)["read/x"]
+
+    first_output = resume_job(make_file_reply(b"first"))
+    # Release 0.6.0 recorded only the first pair of the last `sources` line.
+    manifest = results / ".handoff/manifest"
+    lines = manifest.read_text().splitlines(keepends=True)
+    *_, pairs = (line.split("\t")[1] for line in lines if line.startswith("sources\t"))
+    lines = [line for line in lines if not line.startswith("sources\t")]
+    manifest.write_text("".join(lines) + f"sources\t{pairs.split(',')[0]}\tend\n")
+    assert resume_job(make_file_reply(b"first")) == first_output
+    second_output = resume_job(make_file_reply(b"the second"))
+    assert second_output != first_output
+    assert resume_job(make_file_reply(b"the second")) == second_output
+    assert resume_job((404, {}, b"")) == second_output
+    assert resume_job(make_file_reply(b"first")) != second_output
+
+
+def test_external_url_whose_size_changes_during_the_job_fails_its_task(web_server, cluster, results, tmp_path):
+    web_server.answer_request = lambda *_: make_file_reply(b"first")
+    command = f"touch {tmp_path}/started; {make_wait_command(tmp_path / 'gate')}; touch out/x"
+    job = write_external_job(cluster, f"{web_server.url}/a", command)
+    cluster.run("submit", job, "--results", results)
+    wait_until((tmp_path / "started").exists)
+    web_server.answer_request = lambda *_: make_file_reply(b"the second")
+    assert "has changed" in cluster.run("submit", job, "--results", results, "--resume", exit_code=2).stderr
+    (tmp_path / "gate").touch()
+    assert "has changed since the submit" in cluster.run("wait", 1, exit_code=1).stderr
+    assert read_tree(results) == {}
+
+
 def test_relative_redirect_keeps_empty_segments(web_server, cluster, results):
     web_server.answer_request = lambda target, *_: (
         make_redirect("../a//./b") if target == "/c/d" else make_file_reply(target.encode())
@@ -135,6 +176,18 @@ def test_link_to_a_directory_in_an_s3_result_is_restored_or_fails_the_import(buc
         job = write_import_job(cluster, url + part, "touch out/x")
         run = cluster.run("run", job, "--results", tmp_path / "part", exit_code=1)
         assert "links/current: it is a symbolic link to ../v2" in run.stderr
+
+
+@pytest.mark.parametrize("scheme", ["file", "s3"])
+def test_file_with_the_name_of_the_empty_directory_marker_stays_a_file(bucket, cluster, tmp_path, scheme):
+    url = f"{bucket.url}/run" if scheme == "s3" else f"file://{tmp_path}/run"
+    command = "mkdir -p out/x/empty out/x/full; touch out/x/full/.handoff-empty-directory"
+    job = cluster.write_job([{"name": "build", "command": command, "outputs": ["x"], "results": ["x"]}])
+    cluster.run("run", job, "--results", url)
+    assert cluster.get_json("run", job, "--results", url, "--resume", "--verify", "--dry-run")["tasks"] == []
+    job = write_import_job(cluster, f"{url}/build/x/", "(cd in/files/source; find . | LC_ALL=C sort) > out/x")
+    cluster.run("run", job, "--results", tmp_path / "listing")
+    assert read_tree(tmp_path / "listing") == {"read/x": ".\n./empty\n./full\n./full/.handoff-empty-directory\n"}
 
 
 def test_link_in_the_metadata_of_an_object_imports_no_file_of_the_worker(bucket, cluster, results, tmp_path):
