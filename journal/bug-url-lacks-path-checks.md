@@ -15,6 +15,8 @@ recognized by the upload token of each object, and in a file system by its inten
 **Tests:** `tests/integration/test_results_url_paths.py`.
 
 **Cost:** A submit after a job without a client reads its receipts twice. In S3 it lists the paths that are new, so an unchanged resume lists nothing
-more. The price is that a directory which a user has put in place of a recorded file result is not refused there. It gets a backup, like any occupant.
+more. At first, a directory that a user had put in place of a recorded file result was therefore not refused there, and was lost with
+`--discard-replaced`. Now a second check follows the plan, and lists the recorded files that the job rewrites: no request for an unchanged resume, and
+one more listing of the outdated results otherwise (not timed). It refuses after the takeover, like the check of letter case.
 
 **Rejected:** Listing all results before the takeover. That would double the 8 s that a resume of 100,000 results spends on listings in MinIO.

@@ -234,6 +234,7 @@ absl::StatusOr<bool> prepare_url(const CommonArguments& common, const JobArgumen
   HANDOFF_RETURN_IF_ERROR(status);
   HANDOFF_RETURN_IF_ERROR(check_url_letter_case(*job.graph, store.get_location()));
   HANDOFF_RETURN_IF_ERROR(plan_submit(common, arguments, /*other_claims=*/{}, prepared));
+  HANDOFF_RETURN_IF_ERROR(check_replaced_s3_files(*job.graph, store.get_location(), manifest));
   // The job is about to replace the results that an earlier summary describes.
   std::vector<std::string> summary_paths = list_results(*job.graph);
   std::erase_if(summary_paths, [&](const std::string& path) {

@@ -96,7 +96,7 @@ absl::Status check_file_paths(const JobGraph& graph, const ResultLocation& locat
 }
 
 // A listing of all results takes seconds. So this looks only at the paths that the recorded results do not have in the
-// same role.
+// same role, and check_replaced_s3_files at the recorded files that the job rewrites.
 absl::StatusOr<EntryKinds> read_s3_entry_kinds(const ResultLocation& location, const std::vector<std::string>& paths,
                                                const Manifest& manifest) {
   EntryKinds recorded_ancestors;
@@ -152,6 +152,34 @@ absl::Status check_url_result_paths(const JobGraph& graph, JobSources sources, c
   return url.scheme == UrlScheme::kFile
              ? check_file_paths(graph, location, url.path, paths, std::move(sources), std::move(manifest))
              : check_s3_paths(graph, location, results_url, paths, std::move(manifest));
+}
+
+absl::Status check_replaced_s3_files(const JobGraph& graph, const std::string& results_url, const Manifest& manifest) {
+  if (!has_scheme(results_url, UrlScheme::kS3)) return absl::OkStatus();
+  std::vector<ResultPath> queries;
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (!graph.is_result(object)) continue;
+    const auto record = manifest.results.find(graph.get_object_name(object));
+    if (record != manifest.results.end() && !record->second.content.is_directory)
+      queries.push_back({record->first, /*is_directory=*/true});
+  }
+  if (queries.empty()) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(StorageConfig config, load_storage_config(""));
+  const std::shared_ptr<Storage> storage = make_storage(std::move(config));
+  const ResultLocation location(*storage, results_url);
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::optional<ResultVersion>> versions,
+                           location.read_result_versions(queries));
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (!versions[index]) continue;
+    const std::string& path = queries[index].path;
+    HANDOFF_ASSIGN_OR_RETURN(const bool is_exported, location.is_exported_directory(/*task_name=*/"", path));
+    if (is_exported) continue;
+    const auto get_kind = [&](std::string_view entry) {
+      return entry == path ? EntryKind::kDirectory : EntryKind::kNone;
+    };
+    HANDOFF_RETURN_IF_ERROR(check_result_overlap(results_url, manifest, path, get_kind));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status check_url_letter_case(const JobGraph& graph, const std::string& results_url) {

@@ -12,6 +12,10 @@ namespace handoff {
 absl::Status check_url_result_paths(const JobGraph& graph, JobSources sources, const std::string& results_url,
                                     Manifest manifest);
 
+// Returns kAlreadyExists if a result of the resumed `graph` is recorded as a file, but a directory that no export has
+// written has its path in S3. check_url_result_paths omits that, because it would have to list the kept results too.
+absl::Status check_replaced_s3_files(const JobGraph& graph, const std::string& results_url, const Manifest& manifest);
+
 // Like check_letter_case. Requires an epoch at `results_url`.
 absl::Status check_url_letter_case(const JobGraph& graph, const std::string& results_url);
 

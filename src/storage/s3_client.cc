@@ -49,6 +49,7 @@ absl::Status convert_s3_error(int status_code, const XmlElement& error) {
     code = absl::StatusCode::kUnavailable;
   if (is_one_of(name, {"NoSuchKey", "NoSuchUpload"})) code = absl::StatusCode::kNotFound;
   if (name == "NoSuchBucket") code = absl::StatusCode::kPermissionDenied;
+  if (name == "MetadataTooLarge") code = absl::StatusCode::kInvalidArgument;  // For the target of a link.
   if (name.empty()) return {code, fmt::format("the server has answered with HTTP status {}", status_code)};
   return {code, fmt::format("{} (HTTP status {}): {}", name, status_code, error.get_text("Message"))};
 }

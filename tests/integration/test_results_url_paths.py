@@ -1,7 +1,10 @@
 """A results URL refuses the same paths as a results directory, and what the storage would not list."""
 
+import shutil
+
 import pytest
 import test_results_url
+from harness import read_tree
 from test_results_url import submit_and_wait
 
 location = test_results_url.location
@@ -24,6 +27,35 @@ def test_result_replaces_no_directory_with_other_content(location, cluster):
         message = submit_refused_job(cluster, location.url, [make_task("qc", f"touch out/{name}", [name])])
         assert f"qc/{name} would replace a directory" in message
     assert location.read_tree() == {"qc/S1/x": "bam\n", "qc/S2/notes": "notes"}
+
+
+def test_directory_in_place_of_a_file_result_is_not_replaced(location, cluster):
+    job = [make_task("qc", "echo report > out/x")]
+    submit_and_wait(cluster, cluster.write_job(job), location)
+    location.delete_file("qc/x")
+    location.write_file("qc/x/notes", "notes")
+    assert "qc/x would replace a directory" in submit_refused_job(cluster, location.url, job)
+    assert location.read_tree() == {"qc/x/notes": "notes"}
+    location.delete_file("qc/x/notes")
+    submit_and_wait(cluster, cluster.write_job(job), location, "--resume")
+    assert location.read_tree() == {"qc/x": "report\n"}
+
+
+def test_names_that_differ_in_letter_case_are_refused_if_the_file_system_ignores_it(cluster, results):
+    def make_job(*names):
+        return [make_task(name, "echo $HANDOFF_JOB_ID > out/x") for name in names]
+
+    cluster.run("run", cluster.write_job(make_job("KRAS", "Kras")), "--results", f"file://{results}/sensitive")
+    url, directory = f"file://{results}/insensitive", results / "insensitive"
+    # This entry is what a case-insensitive file system shows once the first submit has created manifest-1.
+    (directory / ".handoff").mkdir(parents=True)
+    (directory / ".handoff/MANIFEST-1").symlink_to("manifest-1")
+    assert "letter case" in submit_refused_job(cluster, url, make_job("TP53", "Tp53"))
+    assert read_tree(directory) == {}
+    cluster.run("run", cluster.write_job(make_job("TP53", "KRAS")), "--results", url)
+    shutil.copytree(directory / "TP53", directory / "Tp53")
+    assert "letter case" in submit_refused_job(cluster, url, make_job("Tp53"))
+    assert read_tree(directory) == {"TP53/x": "2\n", "Tp53/x": "2\n", "KRAS/x": "2\n"}
 
 
 def test_result_lies_neither_in_another_result_nor_below_a_file(location, cluster):
@@ -95,6 +127,12 @@ def test_export_fails_instead_of_replacing_a_key_that_is_not_listed(bucket, clus
         job_id = int(cluster.run("submit", job, "--results", f"{bucket.url}/out", "--resume").stdout)
         assert "t/x/a: it exists, but the server does not list it" in cluster.run("wait", job_id, exit_code=1).stderr
         assert bucket.get_object("out/t/x/a") == b"first\n"
+
+
+def test_link_whose_target_exceeds_the_metadata_limit_fails_the_job(bucket, cluster):
+    job = cluster.write_job([make_task("t", f"mkdir -p out/x/a; ln -s {'./' * 1500}a out/x/link")])
+    assert "t/x/link: MetadataTooLarge" in cluster.run("run", job, "--results", f"{bucket.url}/out", exit_code=1).stderr
+    assert bucket.read_tree("out/") == {}
 
 
 def test_keys_with_control_characters_are_removed(bucket, cluster):
