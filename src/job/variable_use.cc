@@ -43,7 +43,7 @@ std::string_view remove_trailing_characters(std::string_view text, std::string_v
 
 // Whether the word between `before` and `after` is a name that a program looks up in its environment.
 bool is_environment_lookup(std::string_view before, std::string_view after) {
-  constexpr std::string_view kQuotesAndBlanks = "\"'\\ \t";
+  constexpr std::string_view kQuotesAndBlanks = "\"'`\\ \t";
   // Those of awk, Perl, Python, R, Ruby, Julia, jq and the shell. \0 separates arguments.
   constexpr std::string_view kAccessors[] = {
       "ENVIRON[", "environ[", "environ.get(", "getenv(",  "getenv(x=",    "ENV{", "ENV[",   "ENV.fetch(", "(ENV,",

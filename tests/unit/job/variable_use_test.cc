@@ -46,8 +46,9 @@ TEST(VariableUseTest, LookupWithoutDollarSignIsUse) {
        {R"(awk 'BEGIN { print ENVIRON["lane"] }')", R"(awk "BEGIN { print ENVIRON[\"lane\"] }")",
         R"(awk '"lane" in ENVIRON')", R"x(python3 -c "os.getenv('lane', 1)")x",
         "python3 <<E\nos.environ.get( 'lane')\nE", "perl -e 'print $ENV{lane}'", R"(Rscript -e 'Sys.getenv("lane")')",
-        "jq -n env.lane", "printenv lane", "[[ -v lane ]]", "test ! -v lane", "echo $((2 * lane))",
-        "lane=1 true; printenv lane", "env lane=1 true; printenv lane", "env lane=1 echo $((lane))"}) {
+        "node -e 'process.env[`lane`]'", "jq -n env.lane", "printenv lane", "[[ -v lane ]]", "test ! -v lane",
+        "echo $((2 * lane))", "lane=1 true; printenv lane", "env lane=1 true; printenv lane",
+        "env lane=1 echo $((lane))"}) {
     EXPECT_EQ(find_use(script), VariableUse::kWithDefault) << script;
   }
   for (const std::string script :
