@@ -17,3 +17,5 @@ again, and must lead to the same path.
 
 **Rejected:** Making the target a part of the version. Mirrors and signatures change it with every request, and all recorded imports would be
 outdated. So a redirect that moves between the submit and the import, to a file with the same size and ETag, still goes unnoticed.
+`tests/known_bugs/storage/moved_redirect_changes_import.py` shows it. Comparing only the target's path, and only between submit and import, would fail
+every import from a server that redirects to mirrors or to paths with a token. A checksum would make each submit download its sources.

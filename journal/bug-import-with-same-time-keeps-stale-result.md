@@ -13,3 +13,6 @@
   the first resume of an earlier release's results, unless that has `--verify`.
 - **Tests:** `test_resume_refuses_a_file_with_other_bytes_and_the_same_version`.
 - **Cost:** Up to two more `stat` calls per import and submit. After a `chmod` or a restore, the next resume reads those files once.
+- **Expected failures:** In `tests/known_bugs`, `resume/imported_directory_with_same_times_stays_current.py`, `resume/external_input_with_same_time_stays_current.py`
+  and `worker/image_file_with_same_time_stays_current.py`. Without a checksum, a new change time cannot be told from a `chmod`, a new hard link or a
+  restore, each of which would then refuse or recompute a cohort. A checksum would make each first submit read all external inputs.

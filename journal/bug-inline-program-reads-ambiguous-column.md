@@ -13,3 +13,6 @@
 - **Tests:** `VariableUseTest.LookupWithoutDollarSignIsUse`, `TaskInputsTest.RefusesLookupOfColumnThatColumnsOmits`,
   `TaskInputsTest.RefusesReservedVariableThatMayMeanColumn`.
 - **Cost:** None measured. No fingerprint changes.
+- **Later:** A name in backticks, as in JavaScript's ``env[`lane`]``, was missed too, and now counts like a quoted one.
+- **Still open:** `tests/known_bugs/documented/computed_variable_name_hides_ambiguous_column.py` shows the computed name. Taking each computed lookup for a
+  use of all columns would refuse a gather over lanes that only loops over other variables.

@@ -32,3 +32,6 @@ beyond the deadline. No client can revoke that.
 `test_abandoned_request_resets_its_connection`.
 
 **Cost:** No request, except one GET per aborted intent. After an interrupted S3 export, its successor waits for 12.5 s instead of 10 s by default.
+
+**Still open:** `tests/known_bugs/storage/late_execution_deletes_newer_result.py` shows that request, with a gateway that executes a `DELETE` after the
+next job has ended. Only keys that are never reused would be safe, and results must have the paths that the job names.

@@ -8,3 +8,5 @@
   `sync_file_range` does not reach the file below an overlay. So on tmpfs, which never cleans a page, only `--verify` finds such a write.
 - **Tests:** `test_second_write_to_a_mapped_page_is_noticed`.
 - **Cost:** `--verify --dry-run` of 5,000 results of 2 bytes took 0.16 to 0.22 s instead of 0.07 s. A result with a known version is not opened.
+- **Still open:** `tests/known_bugs/resume/mapped_write_on_tmpfs_stays_current.py` shows the write on tmpfs. Reading every result on tmpfs at each resume would
+  find it, and has not been tried.

@@ -10,3 +10,5 @@
   a `stat` of every file. A deletion during the unpacking stays unnoticed, because there is no list to compare with.
 - **Tests:** `test_purged_image_is_unpacked_again`.
 - **Cost:** Three `lstat` calls per directory of the image and attempt. With 5,000 directories, one check took 8.4 to 8.8 ms of CPU time.
+- **Still open:** `tests/known_bugs/worker/purge_during_unpacking_changes_result.py` shows that deletion. A directory's modification time does not reveal it,
+  because the unpacker sets it afterwards. Unpacking twice and comparing would double the cost, and one purge can delete the same files in both.
