@@ -19,8 +19,12 @@ CommandResult run_storage_command(StorageOperation operation, const std::string&
       break;
     }
     case StorageOperation::kSize: {
-      HANDOFF_ASSIGN_OR_RETURN(const ObjectInfo info, storage->stat_object(url));
-      print_output(fmt::format("{}\n", info.size_bytes));
+      const absl::StatusOr<ObjectInfo> info = storage->stat_object(url);
+      // By this prefix, handoff-wdl tells an outage from a missing object.
+      if (absl::IsUnavailable(info.status()))
+        return absl::UnavailableError(fmt::format("storage unavailable: {}", get_message(info.status())));
+      HANDOFF_RETURN_IF_ERROR(info.status());
+      print_output(fmt::format("{}\n", info->size_bytes));
       break;
     }
   }

@@ -19,13 +19,16 @@ task read {{
 
 @pytest.fixture
 def serve_objects(monkeypatch):
-    """Yields a function that takes texts by their literal paths and queries, and returns the server's URL."""
+    """Yields a function that takes texts by their literal paths and queries, and returns the server's URL.
+
+    The text None stands for an outage.
+    """
     texts = {}
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             body = f"{texts[self.path]}\n".encode()
-            self.send_response(200)
+            self.send_response(503 if texts[self.path] is None else 200)
             self.send_header("Content-Length", str(len(body)))
             self.send_header("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT")
             self.end_headers()
@@ -284,6 +287,14 @@ def test_private_declaration_stages_the_index_of_an_input(tmp_path, serve_object
           output { String text = read_string(stdout()) }
         }"""
     assert run_workflow(tmp_path, text, {"main.reads": source.replace("URL", url)}) == {"main.text": "index"}
+
+
+def test_outage_is_not_taken_for_a_missing_index(tmp_path, serve_objects):
+    url = serve_objects({"/reads": "", "/reads.idx": None})
+    text = """version 1.1
+        task main { input { File reads }  File index = reads + ".idx"  command <<< cat ~{index} | wc -c >>> }"""
+    error = run_workflow(tmp_path, text, {"main.reads": f"{url}/reads"}, exit_code=2)
+    assert "storage unavailable" in error and "reads.idx" in error
 
 
 def test_private_declaration_selects_one_of_two_queries(tmp_path, serve_objects):

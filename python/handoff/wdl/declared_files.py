@@ -35,7 +35,7 @@ def find_declared_files(
     plan: Plan, task: Tree.Task, arguments: dict[str, Term], folder: ExpressionFolder, has_image: bool
 ) -> DeclaredFiles:
     """Finds the existing files that the defaults and the private declarations of `task` name."""
-    paths: dict[str, None] = {}
+    paths: dict[str, bool] = {}  # Whether the path may be built from that of a File.
     terms = []
     for declaration in list_members(task):
         expression, argument = declaration.expr, arguments.get(declaration.name)
@@ -50,12 +50,18 @@ def find_declared_files(
             term = folder.fold_expression(expression)
             terms += [] if isinstance(term, Constant) else [term]
             for path in list_term_sources(term, declaration.type, plan.library):
-                is_in_work_directory = is_private and is_relative(path) and not _uses_file_path(expression)
+                is_sibling = _uses_file_path(expression)
+                is_in_work_directory = is_private and is_relative(path) and not is_sibling
                 if not is_in_work_directory and not (is_in_image and path.startswith("/")):
-                    paths[path] = None
-    if paths:
-        # The arguments need no look-up, which takes a request for a URL.
-        values = [term.value for term in arguments.values() if isinstance(term, Constant)]
-        known_paths = {path for value in values for path in list_paths(value)}
-        paths = {path: None for path in paths if path in known_paths or plan.files.has_file(path)}
-    return DeclaredFiles(tuple(paths), tuple(terms))
+                    paths[path] = is_sibling or paths.get(path, False)
+    # The arguments need no look-up, which takes a request for a URL.
+    values = [term.value for term in arguments.values() if isinstance(term, Constant)] if paths else []
+    known_paths = {path for value in values for path in list_paths(value)}
+    source_paths = []
+    for path, is_sibling in paths.items():
+        if path in known_paths or plan.files.has_file(path):
+            source_paths.append(path)
+        elif is_sibling:
+            # The runner refuses any other URL that was not found, but takes this for a file that the command creates.
+            plan.files.check_lookup(path)
+    return DeclaredFiles(tuple(source_paths), tuple(terms))

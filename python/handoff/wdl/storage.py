@@ -10,6 +10,7 @@ from handoff.wdl.paths import is_url, make_absolute
 from handoff.wdl.terms import WorkflowError, WrittenFile
 
 _SOURCE_SCHEMES = ("s3", "https", "http", "file")
+_OUTAGE_PREFIX = "storage unavailable: "  # Of an error of `handoff storage size`.
 
 
 def check_source(path: str) -> str | None:
@@ -42,6 +43,7 @@ class SourceFiles(FileAccess):
         self._download_paths: dict[str, str] = {}
         self._url_sizes: dict[str, int] = {}
         self._existence: dict[str, bool] = {}
+        self._outage_errors: dict[str, WorkflowError] = {}
         self._directories: dict[str, str] = {}
         self._directories_by_real_path: dict[str, str] = {}
 
@@ -49,9 +51,16 @@ class SourceFiles(FileAccess):
         if value not in self._existence:
             try:
                 self._existence[value] = not check_source(value) and self.get_size(value) >= 0
-            except WorkflowError:
+            except WorkflowError as error:
                 self._existence[value] = False
+                if str(error).startswith(_OUTAGE_PREFIX):
+                    self._outage_errors[value] = error
         return self._existence[value]
+
+    def check_lookup(self, value: str) -> None:
+        """Raises if has_file has returned False for `value` because of an outage."""
+        if value in self._outage_errors:
+            raise self._outage_errors[value]
 
     def find_location(self, value: str) -> str:
         """A local directory has its first spelling, so that a new target of a symbolic link alone outdates nothing."""
