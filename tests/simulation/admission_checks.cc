@@ -42,25 +42,8 @@ uint64_t count_saved_bytes(const JobHistory& job) {
   });
 }
 
-// Whether the committed task of `object` can rerun, and a finished task with rerun=never may reject that or the rerun
-// of an ancestor.
-bool may_have_rejected_rerun(const JobHistory& job, ObjectIndex object) {
-  std::set<TaskIndex> visited_tasks;
-  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
-    const ObjectIndex next = stack.back();
-    stack.pop_back();
-    const TaskIndex producer = job.graph.get_producer(next);
-    if (job.get_rerun_mode(producer) == RerunMode::kNever || !job.journaled.tasks[producer].has_committed() ||
-        !visited_tasks.insert(producer).second)
-      continue;
-    if (is_irreplaceable(job, next)) return true;
-    std::ranges::copy(job.graph.get_inputs(producer), std::back_inserter(stack));
-  }
-  return false;
-}
-
 // Counts the outputs of rerun=never that a job with hold_on_failure keeps to its end, because a task that has failed or
-// lacked an input may read them after a takeover. Likewise the inputs of such a task whose rerun may be rejected.
+// lacked an input may read them after a takeover.
 uint64_t count_kept_bytes(const JobHistory& job) {
   const DiskDemand demand(job.graph);
   std::vector<bool> is_unsuccessful;
@@ -72,10 +55,6 @@ uint64_t count_kept_bytes(const JobHistory& job) {
         (demand.may_rerun_consumer(object, is_unsuccessful) ||
          std::ranges::any_of(job.graph.get_consumers(object),
                              [&](TaskIndex task) -> bool { return is_unsuccessful[task]; })))
-      bytes += demand.get_object_bytes(object);
-    if (std::ranges::any_of(job.graph.get_consumers(object),
-                            [&](TaskIndex task) -> bool { return is_unsuccessful[task]; }) &&
-        may_have_rejected_rerun(job, object))
       bytes += demand.get_object_bytes(object);
   }
   return bytes;

@@ -267,7 +267,7 @@ bool PromiseChecker::must_keep_for_takeover(const JobHistory& job, ObjectIndex o
     return false;
   if (job.is_never_output(object) && leads_to_abandoned_result(job, object)) return true;
   return std::ranges::any_of(job.graph.get_consumers(object), has_failed) &&
-         (has_large_disks || (is_irreplaceable(job, object) && !job.is_input_file(object)));
+         (has_large_disks || job.is_never_output(object));
 }
 
 }  // namespace handoff::simulation

@@ -14,9 +14,6 @@
 
 namespace handoff::simulation {
 
-// Whether `object` cannot be produced again, or a finished task with rerun=never would reject its other bytes.
-bool is_irreplaceable(const JobHistory& job, ObjectIndex object);
-
 // Its sources are the tasks, the disks, the messages and the durable journal, never the scheduler's memory.
 // Every method throws Violation.
 class PromiseChecker : public Observer {
@@ -102,6 +99,8 @@ class PromiseChecker : public Observer {
   // Call when the outputs of `attempt_number` of a task with rerun=never are discarded before they are protected.
   void check_repeat_of_never_task(JobHistory& job, TaskIndex task, uint32_t attempt_number);
   void record_protected_objects(JobHistory& job) const;
+  // Whether `object` cannot be produced again, or a finished task with rerun=never would reject its other bytes.
+  static bool is_irreplaceable(const JobHistory& job, ObjectIndex object);
   // Whether a worker that was lost within the absence timeout had a protecting copy of `object`, and still has it.
   bool has_awaited_holder(const JobHistory& job, ObjectIndex object) const;
   // Whether the commit of `attempt` would roll back a finished task with rerun=never.

@@ -127,7 +127,7 @@ void PromiseChecker::record_protected_objects(JobHistory& job) const {
   }
 }
 
-bool is_irreplaceable(const JobHistory& job, ObjectIndex object) {
+bool PromiseChecker::is_irreplaceable(const JobHistory& job, ObjectIndex object) {
   if (job.is_never_output(object) || job.is_input_file(object)) return true;
   const TaskIndex producer = job.graph.get_producer(object);
   if (job.get_rerun_mode(producer) != RerunMode::kConsistent || job.graph.get_settings(producer).is_upload)

@@ -139,6 +139,8 @@ class DemandMeter {
     if (needs_second_copies && !request_.shape().is_ephemeral()) return 2;
     const bool is_delivering = (!job.collectable_results.empty() || job.counts.open_task_count == 0) &&
                                !job.is_held() && job.has_collector(core_.get_time());
+    // The wait for a lost object runs only while the scheduler hears a worker.
+    if (!job.totals.missing_objects().empty()) return 1;
     return job.bytes_stored > 0 || job.counts.open_upload_count > 0 || is_delivering || awaits_environment(job) ? 1 : 0;
   }
 

@@ -73,9 +73,11 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained) 
   const bool keeps_directory = !worker.record.is_replaced() && !worker.record.is_ephemeral();
   const bool is_expected = keeps_directory && (is_unreported || worker.is_restart_expected() ||
                                                (worker.record.is_draining() && has_replicas));
+  // Nobody restarts a worker of a local run.
+  const bool may_return_with_keys = !keys.empty() && !state.options.has_fixed_workers;
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_is_absent(is_expected);
-    record.set_may_have_replicas(keeps_directory && has_replicas && (is_expected || !keys.empty()));
+    record.set_may_have_replicas(keeps_directory && has_replicas && (is_expected || may_return_with_keys));
     if (!is_unreported) record.set_first_unknown_job(get_next_job_id(state));
   });
   state.departures.erase(worker.index);

@@ -49,7 +49,6 @@ std::optional<EvictionCost> get_eviction_cost(const State& state, const Job& job
   if (job.objects[object].reference_count > 0 || !worker.has_present_replica(job.get_key(object)) ||
       collect_safe_copies(state, job, object, worker.index).get_protection().has_copy())
     return EvictionCost::kNone;
-  if (is_kept_for_takeover(job, object) && must_keep_last_copy(job, object)) return std::nullopt;
   if (is_pinned_for_rollback(job, object)) return EvictionCost::kRollbackInput;
   return is_retained(job, object) ? EvictionCost::kKeptLastCopy : EvictionCost::kNone;
 }

@@ -183,7 +183,9 @@ void fail_lower_epochs(State& state, const Job& job) {
   std::vector<JobId> ids;
   uint64_t highest_epoch = 0;
   for (const auto& [id, other] : state.jobs) {
-    if (!other->is_live() || other->graph->get_results_url() != job.graph->get_results_url()) continue;
+    // A held job exports nothing, and its epoch may be from before the results were deleted.
+    if (!other->is_live() || other->is_held() || other->graph->get_results_url() != job.graph->get_results_url())
+      continue;
     ids.push_back(id);
     highest_epoch = std::max(highest_epoch, other->graph->get_results_epoch());
   }

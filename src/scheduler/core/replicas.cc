@@ -154,7 +154,10 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
   const TaskIndex producer = job.graph->get_producer(object);
   const TaskRow& row = job.get_row(producer);
   const bool is_last_copy = entry.present_count + entry.silent_count == 1 && !job.is_stored_durably(object);
-  if (is_last_copy && reason != DeleteReason::kSuperseded && !may_delete_last_copy(job, object)) return false;
+  // An output that only a takeover would read yields its space, unless it has rerun=never.
+  const bool is_yielded = reason == DeleteReason::kEvicted && entry.reference_count == 0 && job.can_recompute(object);
+  if (is_last_copy && reason != DeleteReason::kSuperseded && !is_yielded && !may_delete_last_copy(job, object))
+    return false;
   switch (reason) {
     case DeleteReason::kIncomplete:
       return false;

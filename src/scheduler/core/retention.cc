@@ -7,7 +7,6 @@
 #include "scheduler/core/eviction.h"
 #include "scheduler/core/held_jobs.h"
 #include "scheduler/core/journal.h"
-#include "scheduler/core/replaceability.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/stored_copies.h"
 
@@ -90,11 +89,6 @@ bool is_retained(const Job& job, ObjectIndex object) {
   return !is_replaced_by_rerun(job, object) && !job.is_absent(object) &&
          (entry.reference_count > 0 || (entry.hold_count > 0 && !job.can_recompute(object)) ||
           is_kept_for_takeover(job, object));
-}
-
-bool must_keep_last_copy(const Job& job, ObjectIndex object) {
-  return may_be_irreplaceable(job, object) && !job.is_upload(job.graph->get_producer(object)) &&
-         is_retained(job, object) && !is_replaceable(job, object);
 }
 
 bool requires_protection(const Job& job, ObjectIndex object) {

@@ -16,9 +16,6 @@ bool is_kept_for_takeover(const Job& job, ObjectIndex object);
 // Whether the object is referenced, irreplaceable and held for reruns, or kept for a takeover. A drain never removes
 // the last copy of such an object.
 bool is_retained(const Job& job, ObjectIndex object);
-// Whether the last copy of the object must stay even if nothing else frees the space for a task, because it is retained
-// and not replaceable. The client that takes a held job over has the original of an upload.
-bool must_keep_last_copy(const Job& job, ObjectIndex object);
 // Whether a download or an attempt reads the replica, or the state of the object is still uncertain.
 bool is_replica_in_use(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether the object needs the copies of protection.h: a retained output of rerun=never, or an uploaded file that a

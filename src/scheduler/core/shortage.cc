@@ -11,9 +11,9 @@
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
-#include "scheduler/core/held_jobs.h"
 #include "scheduler/core/jobs.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/replaceability.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
@@ -156,9 +156,15 @@ bool fail_unfit_uploads(State& state, Job& job) {
   return job.uploads.unplaced.size() < count;
 }
 
-// Whether the replicas of `output` must outlast the rerun of its task.
-bool must_outlast_rerun(const Job& job, ObjectIndex output) {
-  return !job.objects[output].holders.empty() && !job.is_stored_durably(output) && must_keep_last_copy(job, output);
+// Returns the sorted outputs of `task` whose replicas must outlast its rerun.
+std::vector<ObjectIndex> list_outputs_to_keep(const Job& job, TaskIndex task) {
+  std::vector<ObjectIndex> outputs;
+  std::ranges::copy_if(job.get_outputs(task), std::back_inserter(outputs), [&](ObjectIndex output) {
+    return !job.objects[output].holders.empty() && !job.is_stored_durably(output) && is_retained(job, output);
+  });
+  // The answer is the same for all outputs of a task.
+  if (!outputs.empty() && is_replaceable(job, outputs.front())) outputs.clear();
+  return outputs;
 }
 
 // Deletes the replaceable stored outputs of the job's first open task, if that is a rerun which fits without them.
@@ -169,9 +175,10 @@ bool delete_rewritten_outputs(State& state, Job& job) {
           sum_disks(state).largest_bytes) {
     return false;
   }
+  const std::vector<ObjectIndex> kept_outputs = list_outputs_to_keep(job, task);
   std::vector<ObjectIndex> outputs;
   std::ranges::copy_if(job.get_outputs(task), std::back_inserter(outputs), [&](ObjectIndex output) {
-    return !job.objects[output].holders.empty() && !must_outlast_rerun(job, output);
+    return !job.objects[output].holders.empty() && !std::ranges::binary_search(kept_outputs, output);
   });
   if (outputs.empty()) return false;
   add_job_event(state, job, "rerun", task, "the rerun needs the space of the outputs that it replaces");
@@ -234,22 +241,10 @@ bool is_deadlocked(const State& state, std::span<Job* const> waiting_jobs) {
   });
 }
 
-// Whether the job lacks space that the last copy of an output takes only because no rerun can replace it: its first
-// open task is a rerun beside such an output, or some job keeps one for a takeover. Linear in the jobs with a hold.
+// Whether the job's first open task is a rerun beside outputs that it may be unable to replace.
 bool is_blocked_by_last_copies(const State& state, const Job& job) {
-  const auto has_kept_copy = [](const Job* other) {
-    const auto is_kept = [&](ObjectIndex object) {
-      return other->objects[object].reference_count == 0 && other->can_recompute(object) &&
-             must_outlast_rerun(*other, object);
-    };
-    return get_hold_duration_ms(*other) > 0 &&
-           std::ranges::any_of(std::views::iota(ObjectIndex{0}, other->graph->get_object_count()), is_kept);
-  };
   const TaskIndex task = get_front_task(job);
-  const auto is_rewritten = [&](ObjectIndex output) { return must_outlast_rerun(job, output); };
-  return !state.options.has_fixed_workers &&
-         ((job.tasks[task].is_ready && std::ranges::any_of(job.get_outputs(task), is_rewritten)) ||
-          std::ranges::any_of(state.live_jobs | std::views::values, has_kept_copy));
+  return !state.options.has_fixed_workers && job.tasks[task].is_ready && !list_outputs_to_keep(job, task).empty();
 }
 
 // The last step. Returns whether a task or a job has failed.

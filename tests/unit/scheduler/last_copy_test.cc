@@ -148,21 +148,31 @@ TEST_F(RerunSpaceTest, RerunThatMayBeRejectedWaitsBesideTheLastCopy) {
   EXPECT_THAT(assigned_attempts_[2], testing::SizeIs(1));
 }
 
-TEST_F(LastCopyTest, OtherJobDoesNotEvictAHeldOutputWhoseRerunMayBeRejected) {
+TEST_F(LastCopyTest, LocalRunAwaitsNoCrashedHolder) {
+  options_.has_fixed_workers = true;
+  restart_scheduler();
+  start_publish_job();
+  exit_worker(1);
+  add_worker(2);
+  send_attempt_succeeded(2, {1, 0, 2}, {101});
+  advance_time(kSecond);
+  EXPECT_THAT(get_status().errors(), Contains(HasSubstr("task publish, which has rerun=never")));
+}
+
+TEST_F(LastCopyTest, JobGoesOnWhenTheKeptInputsOfFailedTasksFillTheDisk) {
   connect_worker(1, 2);
   start_job(R"({"hold_on_failure":"1h"}
 {"name":"make","command":"true","outputs":["x"],"disk":"600M"}
 {"name":"publish","command":"true","inputs":["make/x"],"disk":"1K","rerun":"never"}
-{"name":"read","command":"false","inputs":["make/x"],"disk":"1K","retries":0})");
+{"name":"read","command":"false","inputs":["make/x"],"disk":"1K","retries":0}
+{"name":"large","command":"true","outputs":["x"],"disk":"700M"})");
   finish_task(0, {600'000'000});
   finish_task(1, {});
   send_attempt_finished(1, {1, 2, 1}, pb::OUTCOME_FAILED);
-  advance_time(kSecond);
-  ASSERT_EQ(get_status().state(), "held");
-  start_job(R"({"name":"large","command":"true","outputs":["x"],"disk":"700M"})");
   advance_time(60 * kSecond);
-  EXPECT_THAT(deleted_objects_, IsEmpty());
-  EXPECT_EQ(get_status(2).state(), "running");
+  finish_task(3, {1});
+  EXPECT_EQ(get_status().state(), "held");
+  EXPECT_EQ(get_status().task_counts().finished(), 3);
 }
 
 TEST_F(LastCopyTest, CorruptDownloadsDoNotEndAStoredCopyWhoseRerunMayBeRejected) {

@@ -65,6 +65,19 @@ TEST_F(PoolTest, CountsTheWorkersThatTheReadyTasksFill) {
   EXPECT_FALSE(send_request(request_).has_live_jobs());
 }
 
+TEST_F(PoolTest, KeepsAWorkerWhileAJobAwaitsALostObject) {
+  options_.protection_mode = ProtectionMode::kNone;
+  restart_scheduler();
+  connect_worker(1);
+  submit_tasks(R"({"name":"make","command":"true","outputs":["x"],"rerun":"never"}
+{"name":"read","command":"true","cpus":2,"inputs":["make/x"]})");
+  send_attempt_succeeded(1, {1, 0, 1}, {100});
+  advance_time(kSecond);
+  exit_worker(1);
+  advance_time(5 * kSecond);
+  EXPECT_EQ(send_request(request_).min_worker_count(), 1);
+}
+
 TEST_F(PoolTest, CountsTheTasksOfItsOwnWorkersAndNotThoseOfOthers) {
   submit_tasks(make_tasks("a", 12));
   EXPECT_DOUBLE_EQ(measure_load(), 3);

@@ -213,6 +213,18 @@ TEST_F(StorageTest, OnlyTheJobWithTheHighestEpochOfAUrlStaysLive) {
   EXPECT_EQ(query_status(3).job_status().state(), "failed");
 }
 
+TEST_F(StorageTest, HeldJobWithHigherEpochSupersedesNoJob) {
+  connect_worker(1);
+  submit_with_storage(R"({"hold_on_failure":60}
+{"name":"first","command":"false","retries":0})",
+                      /*exports_results=*/true, 4);
+  send_attempt_finished(1, {1, 0, 1}, pb::OUTCOME_FAILED);
+  advance_time(kSecond);
+  ASSERT_EQ(query_status(1).job_status().state(), "held");
+  submit_with_storage(R"({"name":"first","command":"true"})", /*exports_results=*/true, 1);
+  EXPECT_EQ(query_status(2).job_status().state(), "running");
+}
+
 TEST_F(StorageTest, TaskWithoutResultsGetsReceiptWithTheDigestsOfItsAncestors) {
   connect_worker(1);
   submit_with_storage(R"({"name":"first","command":"true","outputs":["x"]}
