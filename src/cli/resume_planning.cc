@@ -66,6 +66,20 @@ absl::Status require_assumed_environment(bool expects_worker, ResumedJob* resume
   return absl::OkStatus();
 }
 
+// Makes the job fail unless the workers for its tasks have the environment of the latest result that `resumed` keeps.
+absl::Status require_kept_environment(const Manifest& manifest, ResumedJob* resumed) {
+  const EnvironmentRecord* latest = nullptr;
+  for (const std::string& path : resumed->kept_results) {
+    const EnvironmentRecord& record = manifest.get_environment(manifest.results.at(path).job.token);
+    if (record.digests.is_known() && (latest == nullptr || record.index > latest->index)) latest = &record;
+  }
+  if (latest == nullptr) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(
+      resumed->job.graph,
+      add_expected_environment(*resumed->job.graph, latest->digests.format_text(), format_choices(resumed->choices)));
+  return absl::OkStatus();
+}
+
 // Returns kUnavailable for any failure to ask the scheduler.
 absl::StatusOr<std::optional<HeldJob>> fetch_held_job(const CommonArguments& common, const JobArguments& arguments,
                                                       const JobGraph& graph, const ResultStore& store,
@@ -172,6 +186,10 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   HANDOFF_RETURN_IF_ERROR(require_assumed_environment(
       !arguments.is_dry_run && (resumed.remaining_task_count > 0 || environment.has_pool || has_rerun_option),
       &resumed));
+  // The worker that the plan has waited for may be one of another pool, which fits no task.
+  if (has_rerun_choice && environment.has_pool && options.environment.is_known() && !options.held_job &&
+      !arguments.is_dry_run)
+    HANDOFF_RETURN_IF_ERROR(require_kept_environment(*manifest, &resumed));
   if (options.held_job && arguments.is_dry_run) {
     print_notice(
         fmt::format("job {} is held: of the tasks that remain, those that it has finished and that are unchanged would "

@@ -261,6 +261,45 @@ def test_resume_on_an_idle_pool_compares_the_environment_of_a_worker(cluster, po
     assert read_tree(results) == {"t/o": "new\n"}
 
 
+@pytest.mark.parametrize("case", ["changed", "changed_with_rerun_env", "unchanged", "no_gpu_pool"])
+def test_worker_that_fits_no_task_does_not_decide_on_the_environment(cluster, pool, results, tmp_path, case):
+    gate = tmp_path / "gate"
+
+    def start_gpu_pool(assignments):
+        return pool.start(
+            1, command=f"{make_wait_command(gate)}; export {assignments}; {WORKER_COMMAND} --resource gpu=1"
+        )
+
+    def make_arguments(names):
+        keys = {"command": "echo $REF > out/o", "outputs": ["o"], "results": ["o"], "resources": {"gpu": 1}}
+        return ["run", cluster.write_job([{"name": name} | keys for name in names]), "--results", results, "--resume"]
+
+    gate.touch()
+    gpu_pool = start_gpu_pool("REF=old CUDA=1" if case == "unchanged" else "REF=old")
+    cluster.run(*make_arguments("a"))
+    wait_until(lambda: not pool.list_live_runs(), "the worker has left")
+    gate.unlink()
+    if case != "unchanged":
+        gpu_pool.terminate()
+        gpu_pool.wait(TIMEOUT_SECONDS)
+    pool.start(1, command=f"export REF=old; {WORKER_COMMAND}")
+    cluster.run("run", "--array", "1", "--", "true")
+    wait_until(lambda: not pool.list_live_runs(), "the worker has left")
+    if case == "no_gpu_pool":
+        assert "is assumed" in cluster.run(*make_arguments("a")).stderr
+        return
+    options = ["--rerun-env=REF"] if case == "changed_with_rerun_env" else []
+    client = cluster.spawn("resume", *make_arguments("ab"), *options)
+    wait_until(lambda: "submitted job 3" in cluster.read_log("resume"))
+    cluster.run("run", "--array", "1", "--", "true")  # A worker without a GPU has joined during the job.
+    if case != "unchanged":
+        start_gpu_pool("REF=new")
+    gate.touch()
+    assert client.wait(TIMEOUT_SECONDS) == int(case != "unchanged"), cluster.read_log("resume")
+    assert read_tree(results) == {"a/o": "old\n"} | ({"b/o": "old\n"} if case == "unchanged" else {})
+    assert case == "unchanged" or "other values of REF" in cluster.read_log("resume")
+
+
 def test_takeover_of_a_held_job_is_demand_for_an_idle_pool(cluster, pool, results, tmp_path):
     pool.start(1)
     job = cluster.write_job(f"""

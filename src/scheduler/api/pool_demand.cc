@@ -3,22 +3,12 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
-#include "scheduler/core/expected_environments.h"
 
 namespace handoff {
 namespace {
 
 // Bounds the search for soon ready tasks.
 constexpr int64_t kMaxConsumerVisitCount = 50000;
-
-// Returns an idle worker of that shape.
-WorkerEntry make_worker(const pb::WorkerShape& shape) {
-  WorkerEntry worker;
-  worker.cpus = shape.cpus();
-  worker.memory_bytes = shape.memory_bytes();
-  for (const pb::ResourceCount& resource : shape.resources()) worker.resources[resource.name()] = resource.count();
-  return worker;
-}
 
 // Returns how many tasks with `demand` can run at a time in `slot_count` slots of `worker`, beside `used_resources`.
 uint64_t count_fitting_tasks(const WorkerEntry& worker, const Demand& demand, uint32_t slot_count,
@@ -141,7 +131,7 @@ class DemandMeter {
                                !job.is_held() && job.has_collector(core_.get_time());
     // The wait for a lost object runs only while the scheduler hears a worker.
     if (!job.totals.missing_objects().empty()) return 1;
-    return job.bytes_stored > 0 || job.counts.open_upload_count > 0 || is_delivering || awaits_environment(job) ? 1 : 0;
+    return job.bytes_stored > 0 || job.counts.open_upload_count > 0 || is_delivering ? 1 : 0;
   }
 
   double compute_new_share(const Demand& demand) const {
@@ -212,6 +202,14 @@ class DemandMeter {
 };
 
 }  // namespace
+
+WorkerEntry make_worker(const pb::WorkerShape& shape) {
+  WorkerEntry worker;
+  worker.cpus = shape.cpus();
+  worker.memory_bytes = shape.memory_bytes();
+  for (const pb::ResourceCount& resource : shape.resources()) worker.resources[resource.name()] = resource.count();
+  return worker;
+}
 
 std::optional<std::string_view> find_allocation_id(const WorkerEntry& worker, std::string_view pool_name) {
   const std::string_view allocation = worker.allocation;

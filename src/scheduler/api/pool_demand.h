@@ -6,6 +6,9 @@
 
 namespace handoff {
 
+// Returns an idle worker of that shape.
+WorkerEntry make_worker(const pb::WorkerShape& shape);
+
 // Returns the ID if the worker's allocation is POOL_NAME/ID.
 std::optional<std::string_view> find_allocation_id(const WorkerEntry& worker, std::string_view pool_name);
 

@@ -51,7 +51,8 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
       preferred_shapes.push_back(other.shape());
   }
   *reply->mutable_pool_demand() = measure_pool_demand(view_, ready_index_, request, preferred_shapes);
-  if (pb::PoolDemand& demand = *reply->mutable_pool_demand(); view_.get_time() < worker_requested_until_) {
+  const bool needs_worker = assign_environment_checks(request) || view_.get_time() < worker_requested_until_;
+  if (pb::PoolDemand& demand = *reply->mutable_pool_demand(); needs_worker) {
     demand.set_min_worker_count(std::max(demand.min_worker_count(), 1U));
     demand.set_has_live_jobs(true);
   }
@@ -60,6 +61,25 @@ void PoolRegistry::handle_request(ConnectionId connection, const pb::PoolRequest
     if (std::string text = describe_unserved_tasks(job, ready_index_.get_groups(job), request.shape()); !text.empty())
       own_pool.unserved_tasks.emplace(job.get_id(), std::move(text));
   }
+}
+
+bool PoolRegistry::assign_environment_checks(const pb::PoolRequest& request) {
+  bool needs_worker = false;
+  for (const Job& job : view_.get_jobs()) {
+    if (!job.is_live() || !awaits_environment(job)) continue;
+    const std::vector<TaskIndex> tasks = list_representative_tasks(job);
+    const auto may_fit = [&](const pb::PoolRequest& other) {
+      return !other.has_shape() || can_fit_any_task(make_worker(other.shape()), job, tasks);
+    };
+    // Such a job would otherwise never end. It runs nothing, so it cannot mix two environments.
+    const bool accepts_any_worker =
+        job.counts.open_task_count == 0 && std::ranges::none_of(pools_, [&](const auto& entry) {
+          return is_responsive(entry.second) && entry.second.request.max_workers() > 0 && may_fit(entry.second.request);
+        });
+    core_.set_accepts_any_worker(job.get_id(), accepts_any_worker);
+    needs_worker |= accepts_any_worker || may_fit(request);
+  }
+  return needs_worker;
 }
 
 void PoolRegistry::handle_disconnect(ConnectionId connection) {

@@ -34,6 +34,10 @@ class PoolRegistry {
 
   bool is_responsive(const Pool& pool) const;
 
+  // Decides which workers can confirm the environment of each job that awaits that, and returns whether the pool of
+  // `request` has to start one.
+  bool assign_environment_checks(const pb::PoolRequest& request);
+
   Core& core_;
   const CoreView view_;
   ReadyIndex ready_index_;

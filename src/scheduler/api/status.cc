@@ -34,7 +34,8 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
         fmt::format("no further task starts, because max_failed_tasks={}", job.graph->get_max_failed_tasks()));
   } else if (awaits_environment(job)) {
     status->set_state("running");
-    status->add_notes("no worker is active; one must confirm the environment of the results that --resume kept");
+    status->add_notes(
+        "no worker that fits a task is active; one must confirm the environment of the results that --resume kept");
   } else if (job.counts.open_task_count > 0 && are_all_workers_silent(core)) {
     status->add_notes("all workers are silent; none counts as lost until one returns or another joins");
   } else if (job.counts.open_task_count > 0 && !has_active_worker) {

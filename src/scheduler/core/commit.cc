@@ -252,7 +252,8 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   if (!report.exit().stdout_tail().empty() || !report.exit().stderr_tail().empty() || row.failure_count > 0) {
     add_attempt_report(state, job, task, worker, report);
   }
-  record_environment(state, job, worker);
+  // An import runs no command, and may run on a worker that fits none.
+  if (!job.graph->get_settings(task).is_import) record_environment(state, job, worker);
   ++state.metrics.commit_count;
   commit_outputs(state, job, task, row, &worker, report);
 }

@@ -235,7 +235,7 @@ absl::StatusOr<JobId> Core::submit_job(const std::string& token, std::shared_ptr
 }
 
 std::string Core::format_worker_environments() const {
-  return merge_environments(list_distinct_environments(state_)).format_text();
+  return merge_environments(list_distinct_environments(state_, [](const WorkerEntry&) { return true; })).format_text();
 }
 
 uint64_t Core::start_environment_check() { return handoff::start_environment_check(state_); }

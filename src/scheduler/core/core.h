@@ -49,6 +49,10 @@ class Core {
   std::string format_worker_environments() const;
   uint64_t start_environment_check();
   bool is_environment_check_complete(uint64_t check_index) const;
+  // See expected_environments.h.
+  void set_accepts_any_worker(JobId id, bool accepts_any_worker) {
+    expected_environments_.set_accepts_any_worker(id, accepts_any_worker);
+  }
   void cancel_job(JobId id);
   // Fails a pending task, or an assigned one once its attempt has been killed, without a retry.
   void abort_task(Key task, std::string cause) { aborted_tasks_.add_task(task, std::move(cause)); }

@@ -20,12 +20,14 @@ void change_environment(State& state, WorkerEntry& worker, const pb::Environment
   worker.environment_hash = hash_bytes(environment).low;
 }
 
-std::vector<const WorkerEntry*> list_distinct_environments(const State& state) {
+std::vector<const WorkerEntry*> list_distinct_environments(const State& state,
+                                                           absl::FunctionRef<bool(const WorkerEntry&)> is_eligible) {
   std::vector<const WorkerEntry*> workers;
   absl::btree_set<uint64_t> hashes;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
-    if (worker.can_serve() && !worker.record.is_draining() && hashes.insert(worker.environment_hash).second)
+    if (worker.can_serve() && !worker.record.is_draining() && is_eligible(worker) &&
+        hashes.insert(worker.environment_hash).second)
       workers.push_back(&worker);
   }
   return workers;
