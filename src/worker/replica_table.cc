@@ -138,16 +138,21 @@ void ReplicaTable::keep_only(const std::set<ObjectId>& kept_ids, const std::set<
   for (const ObjectId& id : kept_ids) {
     if (!replicas_.contains(id)) report_loss(id);
   }
+  for (const ObjectId& id : std::exchange(unreadable_ids_, {})) {
+    if (context_.jobs.contains(id.job) && !replicas_.contains(id)) report_loss(id, /*is_unreadable=*/true);
+  }
 }
 
 void ReplicaTable::report_loss(const ObjectId& id, bool is_unreadable) {
   pb::ReplicaLost* report = context_.add_report()->mutable_replica_lost();
   to_proto(id, report->mutable_id());
   report->set_is_unreadable(is_unreadable);
+  if (is_unreadable) unreadable_ids_.insert(id);
 }
 
 bool ReplicaTable::restore_replica(const StoredReplica& replica) {
   if (replicas_.contains(replica.id) || deletions_.contains(replica.id)) return false;
+  unreadable_ids_.erase(replica.id);
   add_replica(replica.id, replica.content, 0);
   context_.effects.emplace_back(RestoreReplica{replica.id});
   return true;

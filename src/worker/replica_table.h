@@ -137,6 +137,7 @@ class ReplicaTable {
   std::set<ObjectId> downloading_ids_;
   std::map<ObjectId, uint32_t> pin_counts_;
   std::map<ObjectId, Deletion> deletions_;
+  std::set<ObjectId> unreadable_ids_;  // Reported in each session, because the scheduler does not journal them.
   std::map<ObjectId, RenameReplica> deferred_renames_;  // By old id.
   std::vector<ObjectId> unissued_deletes_;
   bool is_scanning_ = false;

@@ -1,13 +1,17 @@
 """A replica that cannot be read for a while."""
 
+import time
+
+import pytest
 from harness import wait_until
 
 SIZE_BYTES = 123_457
 
 
-def test_only_copy_of_a_never_output_outlasts_read_errors(stopped_cluster, tmp_path):
+@pytest.mark.parametrize("restarts_scheduler", [False, True])
+def test_only_copy_of_a_never_output_outlasts_read_errors(stopped_cluster, tmp_path, restarts_scheduler):
     cluster = stopped_cluster
-    cluster.start_scheduler("--protect=none")
+    cluster.start_scheduler("--protect=none", "--missing-input-timeout=4s")
     holder = cluster.start_worker(name="holder")
     job_id = cluster.submit(
         [
@@ -35,6 +39,11 @@ def test_only_copy_of_a_never_output_outlasts_read_errors(stopped_cluster, tmp_p
     (tmp_path / "unreadable").replace(replica)
     cluster.start_worker("--resource=reader=1", name="reader")
     wait_until(lambda: "cannot be recomputed" in str(cluster.get_status(job_id)["notes"]), "the output is missing")
+    if restarts_scheduler:
+        cluster.kill_scheduler()
+        cluster.start_scheduler()
+        wait_until(lambda: "cannot be recomputed" in str(cluster.get_status(job_id)["notes"]), "it is missing again")
+        time.sleep(6)  # Longer than --missing-input-timeout.
 
     assert replica.is_symlink()
     (tmp_path / "readable").write_bytes(expected_bytes)

@@ -492,13 +492,19 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
   const ObjectId id = from_proto(message.id());
   const Replica* replica = worker.find_replica(make_key(id.job, id.object));
   worker.is_digest_comparable = false;
-  if (replica == nullptr || !replica->is_present() || replica->attempt != id.attempt) return;
+  const bool is_listed = replica != nullptr && replica->is_present() && replica->attempt == id.attempt;
+  // Each session repeats the report of an unreadable replica, which starts the wait again only after a restart.
+  if (const Job* owner = find_object_job(state, message.id());
+      owner != nullptr && message.is_unreadable() && may_be_irreplaceable(*owner, id.object)) {
+    const Key key = owner->get_key(id.object);
+    if (is_listed || !state.unreadable_replicas.contains(key))
+      state.unreadable_replicas[key] = state.wait_clock_us + get_absence_timeout(state.options);
+  }
+  if (!is_listed) return;
   Job& job = *state.find_live_job(id.job);
   state.log_line(fmt::format("worker {} {} replica of {} (job {})", worker.get_name(),
                              message.is_unreadable() ? "cannot read its" : "dropped its corrupt or missing",
                              job.graph->get_object_name(id.object), id.job));
-  if (message.is_unreadable() && may_be_irreplaceable(job, id.object))
-    state.unreadable_replicas[job.get_key(id.object)] = state.wait_clock_us + get_absence_timeout(state.options);
   forget_replica(state, job, id.object, worker);
   // That explains the failed downloads from this worker.
   if (!std::exchange(worker.health.may_be_failed_source, false)) return;
