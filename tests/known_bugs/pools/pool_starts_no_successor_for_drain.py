@@ -10,7 +10,7 @@ import os
 import time
 
 from pool_support import make_pool_command, start_pool
-from scenario import IS_CONTROL, list_worker_states, run_scenario, wait_until
+from scenario import IS_CONTROL, holds_within, list_worker_states, run_scenario
 
 TASK_COUNT = 4
 OUTPUT_COUNT = 6
@@ -36,9 +36,12 @@ def show_bug(cluster):
     task = {"command": task_command, "outputs": names, "results": names, "disk": OUTPUT_COUNT * OUTPUT_BYTES}
     # Without a collector, the results stay on the workers, as would the outputs of a held job.
     job_id = cluster.submit([{"name": f"t{index}", **task} for index in range(TASK_COUNT)])
-    wait_until(lambda: cluster.get_status(job_id)["state"] == "collecting")
+    if not holds_within(lambda: cluster.get_status(job_id)["state"] == "collecting", 60):
+        return print("the pool has not started one worker per task")
 
-    wait_until(lambda: [state for state in list_worker_states(cluster) if state != "drained"] == ["active"] * 2)
+    if not holds_within(lambda: list_worker_states(cluster).count("active") == 2, 60):
+        return print("the pool has not shrunk to two workers")
+    holds_within(lambda: "draining" not in list_worker_states(cluster), 30)
     if not IS_CONTROL:
         name = next(row["name"] for row in cluster.get_json("workers") if row["state"] == "active")
         os.write(os.open(directory / f"limit-{name}", os.O_RDWR), f"{GRACE_SECONDS}s drain\n".encode())

@@ -11,7 +11,7 @@ Duration: 60 s
 import subprocess
 
 from scale_support import read_cpu_seconds, start_cluster_in_memory
-from scenario import IS_CONTROL, holds_within, make_task, make_wait_command, run_scenario, wait_until
+from scenario import IS_CONTROL, holds_within, make_task, make_wait_command, run_scenario
 
 TASK_COUNT = 3000
 MAX_CPU_RATIO = 2.5
@@ -25,7 +25,8 @@ def show_bug(cluster):
         job.append(make_task(f"t{index}", ["cp", f"in/t{index - 1}/x", "out/x"], f"t{index - 1}/x", results=[]))
     job[-1]["command"] = f"touch {started}; {make_wait_command(gate)}; touch out/x"
     client = cluster.spawn("client", "wait", cluster.submit(job))
-    wait_until(started.exists, "the last task runs", timeout=240)
+    if not holds_within(started.exists, 120):
+        return print(f"the machine is too busy to run {TASK_COUNT} tasks in 120 s")
     first_cpu_seconds = read_cpu_seconds(cluster.scheduler, is_main_thread_only=True)
     worker.kill()
     cluster.wait_for_workers([worker.name], "lost")

@@ -29,7 +29,7 @@ PART_NAMES = [f"part{number}" for number in range(1, PART_COUNT + 1)]
 
 def show_bug(cluster):
     started, gate = cluster.directory / "started", cluster.directory / "gate"
-    cluster.start_scheduler("--lease=2s", "--missing-input-timeout=4s")
+    cluster.start_scheduler("--lease=4s", "--missing-input-timeout=4s")
     cluster.start_worker("--resource=main=1", name="main")
     cluster.start_worker("--disk-limit=10M", name="peer")
     main = {"resources": {"main": 1}}
@@ -67,7 +67,7 @@ def show_bug(cluster):
         "-o",
         os.devnull,
         "--trace=mkdir",
-        "--inject=mkdir:delay_enter=60s",
+        "--inject=mkdir:delay_enter=300s",
         "-p",
         str(checker.process.pid),
     ]
@@ -79,7 +79,10 @@ def show_bug(cluster):
 
     cluster.workers["peer"].kill()
     destroy_worker(cluster, "main")
-    cluster.start_worker("--resource=main=1", "--resource=reader=1", name="replacement")
+    destroy_worker(cluster, "peer")
+    # New directories of the same names end the wait for the crashed holders.
+    cluster.start_worker("--disk-limit=10M", name="peer")
+    cluster.start_worker("--resource=main=1", "--resource=reader=1", name="main")
     cluster.wait_for_task(job_id, "call", "failed")
     assert cluster.get_tasks(job_id)["report"]["state"] == "finished"
     time.sleep(1)
