@@ -16,3 +16,6 @@
 - **Expected failures:** In `tests/known_bugs`, `resume/imported_directory_with_same_times_stays_current.py`, `resume/external_input_with_same_time_stays_current.py`
   and `worker/image_file_with_same_time_stays_current.py`. Without a checksum, a new change time cannot be told from a `chmod`, a new hard link or a
   restore, each of which would then refuse or recompute a cohort. A checksum would make each first submit read all external inputs.
+- **Takeover:** A tester (a model) found that a held job's import may have no digest yet, so its readers were adopted, even with `--verify`. A submit now records
+  the change time of such a file for its own job, and a takeover reruns the import and its descendants if that differs. A `chmod` during the hold costs
+  the same. The test is `test_takeover_adopts_no_reader_of_a_replaced_file_with_the_same_version`.

@@ -17,10 +17,21 @@ uint64_t hash_change_time(uint64_t fingerprint, timespec change_time) {
   return mix_bits(mix_bits(mix_bits(fingerprint + 3) + change_time.tv_sec) + change_time.tv_nsec);
 }
 
+// An element of Manifest::versions, which says that the submit of the job with `token` has seen `version_hash`.
+uint64_t hash_submitted_version(uint64_t token, uint64_t version_hash) {
+  return mix_bits(mix_bits(token) + version_hash);
+}
+
 struct ImportedFile {
   std::string path;
   uint64_t fingerprint = 0;
+  TaskIndex task = 0;
   uint64_t version_hash = 0;  // From hash_change_time. 0: the file cannot be accessed.
+
+  bool has_digest(const Manifest& manifest) const {
+    const auto record = manifest.digests.find(fingerprint);
+    return record != manifest.digests.end() && record->second.digest != 0;
+  }
 };
 
 std::vector<ImportedFile> list_imported_files(const JobGraph& graph) {
@@ -28,7 +39,7 @@ std::vector<ImportedFile> list_imported_files(const JobGraph& graph) {
   for (const ImportRecord& import : graph.get_data().imports) {
     const absl::StatusOr<Url> url = parse_url(graph.get_data().get_string(import.url));
     if (import.is_directory == 0 && url.ok() && url->scheme == UrlScheme::kFile)
-      files.push_back({url->path, graph.get_fingerprint(import.task)});
+      files.push_back({url->path, graph.get_fingerprint(import.task), import.task});
   }
   run_in_parallel(files.size(), count_metadata_threads(files.size()), [&](size_t index) {
     ImportedFile& file = files[index];
@@ -71,6 +82,26 @@ absl::StatusOr<std::string> check_imported_files(const JobGraph& graph, const Ma
       fmt::format("{} imported files, such as {}, have other bytes than an earlier job read, but the same size and "
                   "modification time. Restore them, or else `touch` them to recompute their results",
                   changed_paths.size(), changed_paths.front()));
+}
+
+std::string format_submitted_imports_line(const JobGraph& graph, const Manifest& manifest, uint64_t token) {
+  std::vector<uint64_t> hashes;
+  for (const ImportedFile& file : list_imported_files(graph)) {
+    if (!file.has_digest(manifest)) hashes.push_back(hash_submitted_version(token, file.version_hash));
+  }
+  if (!hashes.empty()) hashes.push_back(hash_submitted_version(token, 0));
+  return format_versions_line(std::move(hashes));
+}
+
+std::vector<TaskIndex> list_changed_held_imports(const JobGraph& graph, const Manifest& manifest, uint64_t token) {
+  std::vector<TaskIndex> tasks;
+  // Releases up to 0.6.0 recorded no change time.
+  if (!manifest.versions.contains(hash_submitted_version(token, 0))) return tasks;
+  for (const ImportedFile& file : list_imported_files(graph)) {
+    if (!file.has_digest(manifest) && !manifest.versions.contains(hash_submitted_version(token, file.version_hash)))
+      tasks.push_back(file.task);
+  }
+  return tasks;
 }
 
 }  // namespace handoff

@@ -89,6 +89,7 @@ absl::Status plan_takeover(const HeldJob& held_job, const JobGraph& graph, const
     if (record.job.token != token && !manifest.is_kept(token, record))
       std::ranges::copy(graph.get_consumers(object), std::back_inserter(takeover.outdated_tasks));
   }
+  std::ranges::copy(list_changed_held_imports(graph, manifest, token), std::back_inserter(takeover.outdated_tasks));
   std::ranges::sort(takeover.outdated_tasks);
   takeover.outdated_tasks.erase(std::ranges::unique(takeover.outdated_tasks).begin(), takeover.outdated_tasks.end());
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph, add_takeover(*resumed.job.graph, std::move(takeover)));
@@ -265,8 +266,9 @@ absl::Status record_submit(const ResumedJob& resumed, uint64_t token, ResultStor
   HANDOFF_RETURN_IF_ERROR(check_entries_chosen(resumed.declarations.undecided_entries));
   HANDOFF_RETURN_IF_ERROR(
       store.append_definitions(format_definitions(*resumed.job.graph, !resumed.declarations.lines.empty())));
-  HANDOFF_ASSIGN_OR_RETURN(const std::string import_line,
+  HANDOFF_ASSIGN_OR_RETURN(std::string import_line,
                            check_imported_files(*resumed.job.graph, *manifest, ImportReads::kNone));
+  import_line += format_submitted_imports_line(*resumed.job.graph, *manifest, token);
   const uint64_t planned_revision = manifest->revision;
   const int64_t now_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   const pb::OutsideState state = list_outside_state(resumed.job.graph->get_data());

@@ -111,6 +111,34 @@ def test_resume_refuses_a_file_with_other_bytes_and_the_same_version(
     assert read_tree(results) == {"align/A/bam": "CCCC"}
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_takeover_adopts_no_reader_of_a_replaced_file_with_the_same_version(cluster, results, tmp_path, is_replaced):
+    source = tmp_path / "reads.fq"
+
+    def replace_source(text):
+        (tmp_path / "new").write_text(text)
+        os.utime(tmp_path / "new", (1e9, 1e9))
+        (tmp_path / "new").rename(source)
+
+    def write_job(command):
+        header = {"name": "cohort", "files": {"reads": f"file://{source}"}, "hold_on_failure": "24h"}
+        tasks = [
+            {"name": "align", "command": "echo $(cat in/files/reads) $HANDOFF_JOB_ID > out/x", "inputs": "files/reads"},
+            {"name": "sort", "command": "cp in/align/x out", "inputs": "align/x"},
+            {"name": "call", "command": command, "inputs": "sort/x", "results": "x", "retries": 0},
+        ]
+        return cluster.write_job([header, *({**task, "outputs": "x"} for task in tasks)])
+
+    replace_source("AAAA")
+    cluster.run("run", write_job("exit 1"), "--results", results, exit_code=1)
+    if is_replaced:
+        replace_source("CCCC")
+    job = write_job("cp in/sort/x out")
+    cluster.run("run", job, "--results", results, "--resume")
+    assert read_tree(results) == {"call/x": "CCCC 2\n" if is_replaced else "AAAA 1\n"}
+    assert " 0 remain" in cluster.run("run", job, "--results", results, "--resume", "--verify").stderr
+
+
 def test_many_sources_in_one_directory_are_found_in_its_listing(bucket: Bucket, tmp_path: Path, results: Path) -> None:
     samples = [f"S {index}" for index in range(300)]
     for sample in samples:
