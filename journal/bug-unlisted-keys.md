@@ -34,3 +34,7 @@ so they show no difference beyond the noise.
 | Requests of an unchanged resume | 25 | 28 |
 | Time on MinIO, s | 3.14, 2.81, 2.12 | 3.05, 2.36, 2.31 |
 | Time with `file://`, s | 1.32, 0.83, 0.91 | 0.85, 0.89, 1.14 |
+
+**Regression:** A tester (a model) found that a directory result could not become a file in a versioned SeaweedFS bucket. There, HEAD answers for a
+directory with the ETag `""` instead of none, so it counted as a hidden object. An empty ETag now means no object. The test is
+`VersionedBucketTest.DirectoryBecomesAFile`.

@@ -75,8 +75,8 @@ absl::Status remove_s3_objects(S3Client& client, std::span<const std::string> ur
 absl::StatusOr<ObjectInfo> S3Storage::stat_object(std::string_view url) {
   HANDOFF_RETURN_IF_ERROR(check_object_url(url));
   HANDOFF_ASSIGN_OR_RETURN(const HttpResponse response, request_headers(client_, url));
-  // SeaweedFS answers for a directory, without an ETag.
-  if (response.get_header("etag").empty())
+  // SeaweedFS answers for a directory, without an ETag or, in a versioned bucket, with an empty one.
+  if (remove_quotes(response.get_header("etag")).empty())
     return make_storage_error(absl::StatusCode::kNotFound, url, "it is not an object; end a directory with a slash");
   return describe_response(url, response);
 }

@@ -2,6 +2,7 @@
 #include <future>
 #include <random>
 
+#include "base/random.h"
 #include "base/sleep.h"
 #include "export_fixture.h"
 #include "storage/parallel_calls.h"
@@ -262,6 +263,29 @@ TEST_P(DeletionTest, IsRepeatedWithACurrentSignatureIfItIsRefusedInTime) {
   EXPECT_THAT(list_names(url_), testing::IsEmpty());
 }
 
+using VersionedBucketTest = FencingTest;
+INSTANTIATE_TEST_SUITE_P(Backends, VersionedBucketTest, testing::Values("minio", "seaweedfs"), get_backend_name);
+
+TEST_P(VersionedBucketTest, DirectoryBecomesAFile) {
+  lease_us_ = 60 * kSecond;
+  const std::string bucket_url = "s3://versioned-" + generate_random_hex(8);
+  S3Client& client = *storage_->get_s3_client();
+  ASSERT_OK(client.send_request({.method = "PUT", .url = bucket_url, .is_for_bucket = true}).status());
+  ASSERT_OK(client
+                .send_request({.method = "PUT",
+                               .url = bucket_url,
+                               .is_for_bucket = true,
+                               .query = {{"versioning", ""}},
+                               .body = R"(<VersioningConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)"
+                                       "<Status>Enabled</Status></VersioningConfiguration>"})
+                .status());
+  url_ = bucket_url + "/out/";
+  ASSERT_OK(export_result({.contents = pack_files({"a"}), .is_directory = true}));
+  ASSERT_OK(export_result({.epoch = 2, .contents = "file"}));
+  EXPECT_THAT(list_names(url_ + "task/"), testing::ElementsAre("out"));
+  EXPECT_EQ(get_value(storage_->read_object(url_ + "task/out")), "file");
+}
+
 using S3FencingTest = FencingTest;
 INSTANTIATE_TEST_SUITE_P(Backends, S3FencingTest, testing::Values("minio"), get_backend_name);
 
@@ -302,6 +326,29 @@ TEST_P(S3FencingTest, SubmitWaitsForADeletionThatWasSent) {
   // The removal has neither written a receipt nor removed that of epoch 1.
   EXPECT_EQ(get_value(receipts).size(), 1);
   EXPECT_EQ(get_value(get_location().read_receipts()).size(), 1);
+}
+
+TEST_P(S3FencingTest, SubmitWaitsForItsOwnLeaseAfterAnIntentOfRelease060) {
+  constexpr TimeUs kSuccessorLeaseUs = kSecond;
+  ASSERT_OK(export_result({.sequence = 1}));
+  pb::ExportRecord record;
+  record.set_format_version(1);
+  record.mutable_intent()->add_uploads()->set_path("task/out");
+  ASSERT_OK(storage_->write_object(ExportId::from_task("task", 1, 1).get_record_url(url_), record.SerializeAsString()));
+  ASSERT_OK(get_location().create_epoch(2, ""));
+  const TimeUs start_us = get_time_us();
+  EXPECT_THAT(get_value(get_location().abort_lower_exports(2, kSuccessorLeaseUs)), testing::IsEmpty());
+  EXPECT_GE(get_time_us() - start_us, kSuccessorLeaseUs);
+}
+
+TEST_P(FencingTest, RemovalWritesNoReceiptAndKeepsThatOfAnEarlierEpoch) {
+  lease_us_ = 60 * kSecond;
+  ASSERT_OK(export_result({}));
+  ASSERT_OK(get_location().create_epoch(2, ""));
+  ASSERT_OK(remove_results(*storage_, {url_, 2, "task", {"task/out"}, "token", true}, lease_us_));
+  EXPECT_CODE(storage_->stat_object(url_ + "task/out").status(), kNotFound);
+  EXPECT_THAT(get_value(get_location().read_receipts()),
+              testing::ElementsAre(testing::Property(&pb::ExportReceipt::epoch, 1)));
 }
 
 // SeaweedFS cannot read an object whose completion has raced with its abort, so its backup would fail.
