@@ -13,7 +13,9 @@ A relative `Location` also lost its empty segments, so `/a//b` was requested as 
 **Tests:** `tests/integration/test_import_contents.py`.
 
 **Cost:** One request fewer per part and redirect. If the first target refuses a part, as when its signature has expired, the redirect is followed
-again, and must lead to the same path.
+again. Requiring the same path then failed every import from a server with a token in its path, as a tester (a model) found. So after another path, one
+request gets the whole file, and the import continues if that starts with the bytes so far. It repeats those bytes, on one connection, and every web
+import hashes its bytes once more (not timed). Trusting the ETag and the size there would bring back the mixed file.
 
 **Rejected:** Making the target a part of the version. Mirrors and signatures change it with every request, and all recorded imports would be
 outdated. So a redirect that moves between the submit and the import, to a file with the same size and ETag, still goes unnoticed.

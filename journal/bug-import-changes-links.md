@@ -17,3 +17,7 @@ An `[external]` directory is not, because a task may never touch that entry.
 
 **Rejected:** Restoring every link, as for a kept result. Whoever can write to the bucket could then import the worker's own files. And links to
 files would change the checksums of imports that were right, so that a resume would take them for changed.
+
+**Regression:** A tester (a model) found that the import of a link to an empty file failed, because its object looks like that of a link to a directory.
+The import now follows such a link through the bucket's keys, with one HEAD per component, and yields an empty file if it ends at one. New metadata
+would not have covered the exports of 0.6.0. The test is `test_link_to_an_empty_file_outside_the_import_is_an_empty_file`.

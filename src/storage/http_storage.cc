@@ -2,8 +2,10 @@
 
 #include <absl/strings/str_split.h>
 
+#include <atomic>
 #include <mutex>
 
+#include "base/checksum.h"
 #include "storage/ranged_download.h"
 #include "storage/retry.h"
 
@@ -41,6 +43,52 @@ absl::StatusOr<Url> resolve_location(const Url& base, std::string_view location)
   HANDOFF_ASSIGN_OR_RETURN(Url target, parse_url(text));
   if (target.scheme == UrlScheme::kHttps || target.scheme == base.scheme) return target;
   return absl::PermissionDeniedError(fmt::format("it redirects to {}, which is not https://", describe_url(text)));
+}
+
+// Passes bytes to a sink, and remembers which it has got.
+struct HashingSink {
+  const ByteSink sink;
+  Hasher hasher;
+  uint64_t offset = 0;
+  absl::Status status;
+
+  absl::Status operator()(std::string_view bytes) {
+    hasher.add_bytes(bytes);
+    offset += bytes.size();
+    return status = sink(bytes);
+  }
+};
+
+// Requests the whole `expected` object, and continues `sink` if it starts with the bytes that `sink` has got.
+absl::Status download_in_one_response(std::string_view url, const ObjectInfo& expected, const GetFunction& send_get,
+                                      HashingSink& sink) {
+  Hasher prefix_hasher;
+  uint64_t prefix_bytes = sink.offset;
+  const BodyHandler on_body = [&](const HttpResponse& response, std::string_view bytes) {
+    if (bytes.empty()) {
+      HANDOFF_ASSIGN_OR_RETURN(const ObjectInfo info, describe_response(url, response));
+      if (info.version != expected.version || info.size_bytes != expected.size_bytes)
+        return describe_changed_version(url, expected.version);
+      const std::string_view range = response.get_header("content-range");
+      return range.empty() || range == fmt::format("bytes 0-{}/{}", info.size_bytes - 1, info.size_bytes)
+                 ? absl::OkStatus()
+                 : absl::PermissionDeniedError("the server has sent another range");
+    }
+    if (const std::string_view prefix = bytes.substr(0, prefix_bytes); !prefix.empty()) {
+      prefix_hasher.add_bytes(prefix);
+      bytes.remove_prefix(prefix.size());
+      prefix_bytes -= prefix.size();
+      if (prefix_bytes == 0 && prefix_hasher.get_checksum() != sink.hasher.get_checksum())
+        return describe_changed_version(url, expected.version);
+    }
+    if (bytes.size() > expected.size_bytes - sink.offset)
+      return absl::UnavailableError("the response exceeds its range");
+    return bytes.empty() || sink(bytes).ok() ? absl::OkStatus() : absl::CancelledError();
+  };
+  const absl::Status status = send_get({{"range", fmt::format("bytes=0-{}", expected.size_bytes - 1)}}, on_body);
+  if (absl::IsFailedPrecondition(status)) return describe_changed_version(url, expected.version);
+  if (!status.ok() || (prefix_bytes == 0 && sink.offset == expected.size_bytes)) return status;
+  return make_storage_error(absl::StatusCode::kUnavailable, url, "the response is shorter than its range");
 }
 
 }  // namespace
@@ -86,13 +134,18 @@ absl::StatusOr<ObjectInfo> HttpStorage::download_object(std::string_view url, co
   // A redirect may change its target, so all requests go to the one that has sent the first response.
   std::mutex mutex;
   std::optional<Url> resource;
+  ObjectInfo first_info;
+  std::atomic<bool> has_moved = false;
   const auto request_resource = [&](const HttpHeaders& headers, const BodyHandler& on_body) {
     const std::optional<Url> first_target = (std::lock_guard(mutex), std::optional(resource));
     Url target = first_target.value_or(origin);
     const BodyHandler check_target = [&](const HttpResponse& response, std::string_view bytes) {
-      if (first_target && bytes.empty() && remove_query(target.path) != remove_query(first_target->path))
+      if (first_target && bytes.empty() && remove_query(target.path) != remove_query(first_target->path)) {
+        has_moved = true;
         return absl::PermissionDeniedError("it has begun to redirect to another path during the download");
+      }
       HANDOFF_RETURN_IF_ERROR(on_body(response, bytes));
+      if (bytes.empty() && !first_target) first_info = describe_response(url, response).value_or(ObjectInfo());
       if (bytes.empty()) (std::lock_guard(mutex), resource = target);
       return absl::OkStatus();
     };
@@ -103,7 +156,21 @@ absl::StatusOr<ObjectInfo> HttpStorage::download_object(std::string_view url, co
     target = origin;
     return send_get(url, headers, check_target, &target);
   };
-  return download_in_ranges(url, options, retry_timeout_us_, request_resource, sink);
+  HashingSink hashing_sink{sink};
+  const auto add_bytes = [&](std::string_view bytes) { return hashing_sink(bytes); };
+  absl::StatusOr<ObjectInfo> info = download_in_ranges(url, options, retry_timeout_us_, request_resource, add_bytes);
+  if (!has_moved || !absl::IsPermissionDenied(info.status()) || !hashing_sink.status.ok()) return info;
+  // The new path may have only another token, or lead to another file with the same ETag.
+  const auto request_origin = [&](const HttpHeaders& headers, const BodyHandler& on_body) {
+    Url target = origin;
+    return send_get(url, headers, on_body, &target);
+  };
+  const absl::Status status = retry_while_unavailable(
+      retry_timeout_us_, [&] { return download_in_one_response(url, first_info, request_origin, hashing_sink); },
+      &hashing_sink.offset);
+  HANDOFF_RETURN_IF_ERROR(hashing_sink.status);
+  HANDOFF_RETURN_IF_ERROR(status);
+  return first_info;
 }
 
 }  // namespace handoff

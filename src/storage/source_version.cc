@@ -125,18 +125,55 @@ absl::Status describe_missing_target(std::string_view url, std::string_view link
           link_target));
 }
 
+// The empty object of a link does not say whether its target is an empty file or a directory, so this follows it
+// through the keys of its bucket. Returns describe_missing_target unless it leads to a file.
+absl::Status check_target_is_file(Storage& storage, std::string_view url, std::string_view link_target) {
+  constexpr int kMaxLinkDepth = 40;
+  HANDOFF_ASSIGN_OR_RETURN(const Url link, parse_url(url));
+  fs::path resolved_path = fs::path(link.path).parent_path();
+  std::string remaining_path(link_target);
+  for (int depth = 0; link.scheme == UrlScheme::kS3 && !remaining_path.empty() && depth < kMaxLinkDepth;) {
+    const std::string name = remaining_path.substr(0, remaining_path.find('/'));
+    if (name.empty()) break;
+    remaining_path.erase(0, remaining_path.find_first_not_of('/', name.size()));
+    if (name == "..") resolved_path = resolved_path.parent_path();
+    if (name == "." || name == "..") continue;
+    const absl::StatusOr<ObjectInfo> info =
+        storage.stat_object(fmt::format("s3://{}/{}", link.authority, (resolved_path / name).native()));
+    // Without the permission to list, a missing key is refused.
+    if (!absl::IsNotFound(info.status()) && !absl::IsPermissionDenied(info.status()))
+      HANDOFF_RETURN_IF_ERROR(info.status());
+    if (!info.ok()) {
+      resolved_path /= name;
+    } else if (info->link_target.empty()) {
+      if (remaining_path.empty()) return absl::OkStatus();
+      resolved_path /= name;
+    } else {
+      remaining_path.insert(0, info->link_target + '/');
+      ++depth;
+    }
+  }
+  return describe_missing_target(url, link_target);
+}
+
 // A link that leaves `directory` would import the worker's own files. A link to a file becomes its copy again, which is
 // empty.
-absl::Status check_imported_links(std::string_view url, std::span<const ObjectInfo> links, const fs::path& directory) {
+absl::Status check_imported_links(Storage& storage, std::string_view url, std::span<const ObjectInfo> links,
+                                  const fs::path& directory) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor root, open_file(directory, O_PATH | O_DIRECTORY));
   for (const ObjectInfo& link : links) {
     const FileDescriptor target = open_restricted(root.get(), link.name, O_PATH, RESOLVE_BENEATH);
     struct stat status;
-    if (!target.is_open() && (errno == ENOENT || errno == ENOTDIR || errno == EXDEV || errno == ELOOP))
-      return describe_missing_target(join_url(url, link.name), link.link_target);
+    const bool is_outside =
+        !target.is_open() && (errno == ENOENT || errno == ENOTDIR || errno == EXDEV || errno == ELOOP);
     const fs::path path = directory / link.name;
-    if (!target.is_open() || ::fstat(target.get(), &status) != 0) return make_errno_status(errno, path.native());
-    if (S_ISDIR(status.st_mode) || status.st_size > 0) continue;
+    if (is_outside) {
+      HANDOFF_RETURN_IF_ERROR(check_target_is_file(storage, join_url(url, link.name), link.link_target));
+    } else if (!target.is_open() || ::fstat(target.get(), &status) != 0) {
+      return make_errno_status(errno, path.native());
+    } else if (S_ISDIR(status.st_mode) || status.st_size > 0) {
+      continue;
+    }
     ::unlink(path.c_str());
     HANDOFF_RETURN_IF_ERROR(write_file(path, "", kUserFileMode));
   }
@@ -224,7 +261,7 @@ absl::Status download_source(Storage& storage, const pb::VersionedSource& source
     HANDOFF_ASSIGN_OR_RETURN(const std::string link_target,
                              download_to_path(storage, url, {source.version(), source.size_bytes()}, target_path));
     return link_target.empty() || source.size_bytes() > 0 ? absl::OkStatus()
-                                                          : describe_missing_target(url, link_target);
+                                                          : check_target_is_file(storage, url, link_target);
   }
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> entries,
                            list_source_tree(storage, url, {.requires_readable_files = true}));
@@ -233,7 +270,7 @@ absl::Status download_source(Storage& storage, const pb::VersionedSource& source
   // The other objects are copies of their targets.
   std::erase_if(links, [](const ObjectInfo& link) { return link.size_bytes > 0; });
   HANDOFF_RETURN_IF_ERROR(create_links(links, target_path));
-  return check_imported_links(url, links, target_path);
+  return check_imported_links(storage, url, links, target_path);
 }
 
 absl::Status download_result_directory(Storage& storage, std::string_view url, const fs::path& target_path) {

@@ -1,6 +1,7 @@
 """An import has exactly the bytes and entries of its source, or fails with that source's name."""
 
 import contextlib
+import itertools
 import os
 import subprocess
 import threading
@@ -85,6 +86,31 @@ def test_all_parts_come_from_the_first_target_of_a_redirect(web_server, cluster,
     job = write_import_job(cluster, f"{web_server.url}/latest", "tail -c 6 in/files/source > out/x")
     cluster.run("run", job, "--results", results)
     assert read_tree(results) == {"read/x": "oooooo"}
+
+
+@pytest.mark.parametrize("later_byte", [b"o", b"n"])
+def test_target_with_a_single_use_token_in_its_path_yields_one_file(web_server, cluster, results, later_byte):
+    tokens, valid_targets, parts_served = itertools.count(), set(), []
+
+    def answer_request(target, first, last):
+        if target == "/latest":
+            valid_targets.add(location := f"/{next(tokens)}/reads")
+            return make_redirect(location)
+        if target not in valid_targets:
+            return 403, {}, b""
+        valid_targets.remove(target)
+        contents = (later_byte if parts_served else b"o") * PART_BYTES + b"tail"
+        if last > 0:
+            parts_served.append(first)
+        return make_file_reply(contents)
+
+    web_server.answer_request = answer_request
+    job = write_import_job(
+        cluster, f"{web_server.url}/latest", "tr -d o < in/files/source > out/x; wc -c < in/files/source >> out/x"
+    )
+    run = cluster.run("run", job, "--results", results, exit_code=0 if later_byte == b"o" else 1)
+    assert read_tree(results) == ({"read/x": f"tail{PART_BYTES + 4}\n"} if later_byte == b"o" else {})
+    assert ("has changed" in run.stderr) == (later_byte == b"n")
 
 
 def test_source_with_another_size_and_the_same_etag_has_changed(web_server, cluster, results):
@@ -176,6 +202,16 @@ def test_link_to_a_directory_in_an_s3_result_is_restored_or_fails_the_import(buc
         job = write_import_job(cluster, url + part, "touch out/x")
         run = cluster.run("run", job, "--results", tmp_path / "part", exit_code=1)
         assert "links/current: it is a symbolic link to ../v2" in run.stderr
+
+
+def test_link_to_an_empty_file_outside_the_import_is_an_empty_file(bucket, cluster, tmp_path):
+    command = "mkdir -p out/x/v2 out/x/links; cd out/x; touch v2/a; ln -s v2 current; ln -s ../current/a links/final"
+    job = cluster.write_job([{"name": "build", "command": command, "outputs": ["x"], "results": ["x"]}])
+    cluster.run("run", job, "--results", f"{bucket.url}/run")
+    for index, (part, path) in enumerate([("links/final", "source"), ("links/", "source/final")]):
+        job = write_import_job(cluster, f"{bucket.url}/run/build/x/{part}", f"wc -c < in/files/{path} > out/x")
+        cluster.run("run", job, "--results", tmp_path / f"part-{index}")
+        assert read_tree(tmp_path / f"part-{index}") == {"read/x": "0\n"}
 
 
 @pytest.mark.parametrize("scheme", ["file", "s3"])
