@@ -98,4 +98,4 @@ A task with a `container` still always has that path, so `b8da4789` added the wa
 - The scale of the requirements: a run had at most seven workers, and outputs of at most 20 MB. That a broadcast reaches each worker once was not counted.
 - "A job that fits finishes" at its bound, full file systems, slow disks of workers, and `fallocate`.
 - Amazon S3, SeaweedFS, NFS, Slurm, pools, containers, WDL, upgrades and security.
-- The [known issues](../docs/known-issues.md), which still break the promises that they name.
+- The [known issues](../README.md#known-issues), which still break the promises that they name.
