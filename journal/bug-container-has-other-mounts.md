@@ -18,3 +18,8 @@
 - **Tests:** `test_container_mounts.py`.
 - **Cost:** Three system calls per external input and one read of the mount table, and a second mount for a path with links. A task whose `wrapper` sets a conflicting bind now fails.
   Fingerprints are unchanged, so a resume does not recompute what was wrong.
+
+## An image whose `/tmp` is a link
+
+The check first refused every task in an image whose `/tmp` is a link to `/var/tmp`, because only the opposite link was known to give both mounts one target. A tester, which is a model, found that.
+The targets of both paths are now compared. `test_tmp_and_var_tmp_differ_unless_the_image_links_them` covers both directions.

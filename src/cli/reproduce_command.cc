@@ -282,6 +282,7 @@ class Reproducer {
         write_file(directory / "work/.handoff/inputs.tsv", format_input_list(spec_), kUserFileMode));
     HANDOFF_RETURN_IF_ERROR(
         write_file(directory / "work/.handoff/outputs.tsv", format_output_list(spec_), kUserFileMode));
+    if (spec_.has_container()) HANDOFF_RETURN_IF_ERROR(worker::make_constant_path_tree(spec_, directory));
     HANDOFF_RETURN_IF_ERROR(make_directories(directory / "bin"));
     HANDOFF_RETURN_IF_ERROR(write_file(directory / "bin/handoff", kPutScript, kScriptMode));
     return write_file(directory / "run", format_run_script(spec_, id), kScriptMode);

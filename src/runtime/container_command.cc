@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <mntent.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -26,6 +27,9 @@ namespace fs = std::filesystem;
 // The paths in the container, and the names in the sandbox.
 constexpr std::pair<const char*, const char*> kTemporaryMounts[] = {{"/tmp", kContainerDirectories[1]},
                                                                     {"/var/tmp", kContainerDirectories[2]}};
+
+// The name of kConstantPathRoot in the sandbox.
+constexpr char kPathTreeName[] = "container-paths";
 
 // The value of --mount is a row of CSV, so a quoted field may have any character.
 std::string format_mount(const std::string& source, const std::string& target, bool is_read_only = false) {
@@ -127,10 +131,13 @@ std::vector<std::vector<std::string>> parse_binds(const std::string& text) {
 }  // namespace
 
 absl::Status make_container_directories(const std::string& sandbox_path, const std::string& image_path) {
-  // Some images link /var/tmp to /tmp, so both mounts have one target.
-  std::error_code error;
-  const fs::path target = fs::read_symlink(image_path + "/var/tmp", error);
-  if (!error && normalize_path("/var" / target) == "/tmp") {
+  const auto follow_link = [&](const fs::path& inner_path) {
+    std::error_code error;
+    const fs::path target = fs::read_symlink(image_path + inner_path.native(), error);
+    return error ? inner_path : normalize_path(inner_path.parent_path() / target);
+  };
+  // In some images, symbolic links give both mounts one target.
+  if (follow_link("/tmp") == follow_link("/var/tmp")) {
     const std::string path = fmt::format("{}/{}", sandbox_path, kContainerDirectories[2]);
     if (::symlink(kContainerDirectories[1], path.c_str()) != 0) return make_errno_status(errno, path);
   }
@@ -139,25 +146,38 @@ absl::Status make_container_directories(const std::string& sandbox_path, const s
   return absl::OkStatus();
 }
 
+absl::Status make_constant_path_tree(const pb::TaskSpec& spec, const std::string& sandbox_path) {
+  for (const auto& [path, link_target] :
+       list_constant_path_entries(get_constant_path(spec), sandbox_path + "/" + kPathTreeName)) {
+    if ((link_target.empty() ? ::mkdir(path.c_str(), 0755) : ::symlink(link_target.c_str(), path.c_str())) != 0)
+      return make_errno_status(errno, "cannot create " + path);
+  }
+  return absl::OkStatus();
+}
+
 std::vector<std::string> list_container_arguments(const pb::TaskSpec& spec, const std::string& image,
                                                   const std::vector<SandboxMount>& mounts) {
   const char* const home = kContainerDirectories[0];
   const std::string constant_path = get_constant_path(spec);
   // Unlike --containall, these leave /dev/shm its size, and the task's processes in the worker's PID namespace.
-  std::vector<std::string> arguments = {kContainerProgram,
-                                        "--silent",
-                                        "exec",
-                                        "--cleanenv",
-                                        "--no-eval",
-                                        "--no-mount=tmp,cwd,hostfs",
-                                        fmt::format("--home=../{0}:{1}/{0}", home, constant_path),
-                                        fmt::format("--pwd={}/work", constant_path),
-                                        format_mount("..", constant_path),
-                                        format_mount("..", kConstantSandboxPath)};
+  std::vector<std::string> arguments = {
+      kContainerProgram,
+      "--silent",
+      "exec",
+      "--cleanenv",
+      "--no-eval",
+      "--no-mount=tmp,cwd,hostfs",
+      fmt::format("--home=../{0}:{1}/{0}", home, constant_path),
+      fmt::format("--pwd={}/work", constant_path),
+      format_mount(fmt::format("../{}", kPathTreeName), std::string(kConstantPathRoot)),
+      format_mount("..", constant_path),
+      format_mount("..", kConstantSandboxPath)};
   for (const auto& [inner_path, name] : kTemporaryMounts)
     arguments.push_back(format_mount(fmt::format("../{}", name), inner_path));
-  for (const auto& [source_path, name] : mounts)
-    arguments.push_back(format_mount(source_path, fmt::format("{}/{}", constant_path, name)));
+  for (const auto& [source_path, name] : mounts) {
+    for (const std::string& directory : {constant_path, std::string(kConstantSandboxPath)})
+      arguments.push_back(format_mount(source_path, fmt::format("{}/{}", directory, name)));
+  }
   if (const std::string path = find_mounted_temporary_path(spec); !path.empty())
     arguments.push_back(format_mount(path, path));
   for (const auto& [inner_path, own_path] : list_read_only_paths(spec, image))
@@ -173,7 +193,7 @@ std::map<std::string, std::string> filter_site_binds(const pb::TaskSpec& spec) {
     const std::string text = get_first_variable({name});
     if (text.empty()) continue;
     std::error_code error;
-    std::vector<fs::path> own_targets = {kConstantSandboxPath, get_constant_path(spec)};
+    std::vector<fs::path> own_targets = {kConstantSandboxPath, kConstantPathRoot};
     std::vector<fs::path> real_external_paths;
     for (const auto& [inner_path, own_path] : list_external_paths(spec)) {
       own_targets.push_back(inner_path);
@@ -250,6 +270,8 @@ absl::StatusOr<std::string> resolve_container_path(const pb::TaskSpec& spec, con
     for (const std::string& directory : {constant_path, std::string(kConstantSandboxPath)}) {
       if (is_within(inner_path, directory)) return sandbox_path + inner_path.native().substr(directory.size());
     }
+    if (is_within(inner_path, kConstantPathRoot))
+      return fmt::format("{}/{}{}", sandbox_path, kPathTreeName, inner_path.native().substr(kConstantPathRoot.size()));
     for (const auto& [mount_point, own_path] : external_paths) {
       if (is_within(inner_path, mount_point)) return own_path + inner_path.native().substr(mount_point.native().size());
     }

@@ -19,6 +19,9 @@ inline constexpr std::array kContainerDirectories = {"home", "container-tmp", "c
 // Creates kContainerDirectories in `sandbox_path`, for a container whose root is the directory `image_path`.
 absl::Status make_container_directories(const std::string& sandbox_path, const std::string& image_path);
 
+// Creates the directory in `sandbox_path` that the container has as kConstantPathRoot.
+absl::Status make_constant_path_tree(const pb::TaskSpec& spec, const std::string& sandbox_path);
+
 // A file of the machine that the container gets at `name` below its constant path.
 struct SandboxMount {
   std::string source_path;

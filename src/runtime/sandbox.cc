@@ -202,7 +202,10 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const std::string output_list = format_output_list(spec);
   HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
   if (sandbox.is_wrapped()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
-  if (spec.has_container()) HANDOFF_RETURN_IF_ERROR(make_container_directories(sandbox.path, sandbox.image_path));
+  if (spec.has_container()) {
+    HANDOFF_RETURN_IF_ERROR(make_container_directories(sandbox.path, sandbox.image_path));
+    HANDOFF_RETURN_IF_ERROR(make_constant_path_tree(spec, sandbox.path));
+  }
   HANDOFF_RETURN_IF_ERROR(install_reaper(sandbox, claim_disk));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_output_list_path(), output_list));

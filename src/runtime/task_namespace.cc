@@ -35,7 +35,8 @@ absl::StatusOr<std::vector<ParentEntry>> list_parent_entries() {
   std::vector<ParentEntry> entries;
   for (const std::string& name : names) {
     const std::string path = fmt::format("{}/{}", kParentPath, name);
-    if (path == kConstantSandboxPath) return absl::AlreadyExistsError(path + " exists, and must not be hidden");
+    if (path == kConstantSandboxPath || path == kConstantPathRoot)
+      return absl::AlreadyExistsError(path + " exists, and must not be hidden");
     std::error_code error;
     entries.push_back(
         {name, path, std::filesystem::read_symlink(path, error), std::filesystem::is_directory(path, error)});
@@ -57,14 +58,23 @@ bool restore_entry(NamespaceProcess& process, const ParentEntry& entry) {
          bind_tree(process, entry.name.c_str(), path);
 }
 
+bool create_entry(NamespaceProcess& process, const ConstantPathEntry& entry) {
+  const char* path = entry.path.c_str();
+  return entry.link_target.empty()
+             ? process.call_kernel(path, SYS_mkdirat, AT_FDCWD, path, 0755)
+             : process.call_kernel(path, SYS_symlinkat, entry.link_target.c_str(), AT_FDCWD, path);
+}
+
 // A worker cannot create the mount point in kParentPath. So a tmpfs covers that directory, and shows its entries again.
 // The tmpfs is read-only, because a file that a task created there would be lost.
-bool mount_constant_path(NamespaceProcess& process, const std::vector<ParentEntry>& entries, const char* sandbox_path,
+bool mount_constant_path(NamespaceProcess& process, const std::vector<ParentEntry>& entries,
+                         const std::vector<ConstantPathEntry>& path_entries, const char* sandbox_path,
                          const char* constant_path) {
   return process.call_kernel(kParentPath, SYS_chdir, kParentPath) &&
          process.call_kernel("mount tmpfs", SYS_mount, "handoff", kParentPath, "tmpfs", 0L, "mode=0755") &&
          std::ranges::all_of(entries, [&](const ParentEntry& entry) { return restore_entry(process, entry); }) &&
-         process.call_kernel(constant_path, SYS_mkdirat, AT_FDCWD, constant_path, 0755) &&
+         std::ranges::all_of(path_entries,
+                             [&](const ConstantPathEntry& entry) { return create_entry(process, entry); }) &&
          process.call_kernel(kConstantSandboxPath, SYS_symlinkat, constant_path, AT_FDCWD, +kConstantSandboxPath) &&
          process.call_kernel("remount tmpfs", SYS_mount, nullptr, kParentPath, nullptr,
                              long{MS_REMOUNT | MS_BIND | MS_RDONLY}, nullptr) &&
@@ -90,7 +100,11 @@ bool NamespaceProcess::write_text(const char* path, std::string_view text, mode_
 
 absl::StatusOr<std::unique_ptr<TaskNamespace>> TaskNamespace::create(const Options& options) {
   absl::StatusOr<std::vector<ParentEntry>> entries = std::vector<ParentEntry>();
-  if (!options.constant_path.empty()) entries = list_parent_entries();
+  std::vector<ConstantPathEntry> path_entries;
+  if (!options.constant_path.empty()) {
+    entries = list_parent_entries();
+    path_entries = list_constant_path_entries(options.constant_path, std::string(kConstantPathRoot));
+  }
   if (!entries.ok()) return absl::UnavailableError(entries.status().message());
   const std::string user_map = fmt::format("{0} {0} 1", ::geteuid());
   const std::string group_map = fmt::format("{0} {0} 1", ::getegid());
@@ -108,7 +122,8 @@ absl::StatusOr<std::unique_ptr<TaskNamespace>> TaskNamespace::create(const Optio
                                nullptr) &&
            (!options.mount_inputs || options.mount_inputs(process)) &&
            (options.constant_path.empty() ||
-            mount_constant_path(process, *entries, options.sandbox_path.c_str(), options.constant_path.c_str())) &&
+            mount_constant_path(process, *entries, path_entries, options.sandbox_path.c_str(),
+                                options.constant_path.c_str())) &&
            process.open_path("/proc/self/ns/mnt", O_RDONLY, result->view_.mount_namespace) &&
            process.open_path("/", O_PATH, result->view_.root_directory);
   };
@@ -144,7 +159,7 @@ ConstantPaths::ConstantPaths(const std::string& scratch_path) {
     remove_recursively(scratch_path).IgnoreError();
     if (!status.ok()) continue;
     has_user_namespace_ = has_user_namespace;
-    log_info("tasks with constant_directory run in {}-HASH/work", kConstantSandboxPath);
+    log_info("tasks with constant_directory run in {}/HASH/work", kConstantPathRoot);
     return;
   }
   log_info("constant_directory has no effect on this worker, because no mount namespace is available: {}",

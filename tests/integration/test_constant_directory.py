@@ -9,14 +9,14 @@ from harness import make_wait_command, read_tree, wait_until
 from test_inputs import LAUNCHERS
 from test_inputs import make_task as make_default_task
 
-DIRECTORY = "/var/opt/handoff-task-HASH/work"
+DIRECTORY = "/var/opt/handoff-id/HASH/work"
 LARGE_SOURCE = {"name": "large", "command": "head -c 2MB /dev/urandom > out/x", "outputs": ["x"]}
 SAM = "@SQ\tSN:1\tLN:8\nread\t0\t1\t1\t60\t4M\t*\t0\t0\tACGT\tIIII\n"
 
 
 def normalize_paths(text):
     """Replaces the part of each constant path that depends on the task's name."""
-    return re.sub(r"(?<=/var/opt/handoff-task-)[0-9a-f]{16}(?=/)", "HASH", text)
+    return re.sub(r"(?<=/var/opt/handoff-id/)([0-9a-f]/){11}", "HASH/", text)
 
 
 def make_task(name, command, inputs, **keys):
@@ -78,8 +78,31 @@ def test_path_differs_between_tasks_but_not_between_attempts_or_releases(start_c
     )
     tasks = [make_task("a", command, [], retries=1), make_task("b", command, ["large/x"], retries=1)]
     run_tasks(cluster, [LARGE_SOURCE, *tasks], results)
-    assert (tmp_path / "a").read_text() == "/var/opt/handoff-task-a96faf705af16834/work\n" * 2
-    assert (tmp_path / "b").read_text() == "/var/opt/handoff-task-4b2212e31ac97fd4/work\n" * 2
+    assert (tmp_path / "a").read_text() == "/var/opt/handoff-id/a/9/6/f/a/f/7/0/5/a/f/work\n" * 2
+    assert (tmp_path / "b").read_text() == "/var/opt/handoff-id/4/b/2/2/1/2/e/3/1/a/c/work\n" * 2
+
+
+def make_recording_tasks(**keys):
+    """The second task reads and links to its input at the path that the first one has recorded."""
+    return [
+        LARGE_SOURCE,
+        make_default_task("align", 'echo "$(pwd -P)/in/large/x" > out/x', ["large/x"], results=[], **keys),
+        make_default_task(
+            "call",
+            'path=$(cat in/align/x); [[ $path != $PWD/* ]]; [ -s "$path" ]; '
+            'echo found > f; ln -s "${path%/in/*}/f" out/x',
+            ["large/x", "align/x"],
+            **keys,
+        ),
+    ]
+
+
+@pytest.mark.parametrize("keys", [{}, {"copy_inputs": True}], ids=["overlay", "copies"])
+@pytest.mark.parametrize("mode", ["default", "user"])
+def test_path_that_another_task_has_recorded_leads_into_the_own_directory(start_cluster, results, mode, keys):
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster, launcher=LAUNCHERS[mode])
+    assert run_tasks(cluster, make_recording_tasks(constant_directory=True, **keys), results) == {"call": "found"}
 
 
 def test_default_path_is_unique_and_valid_outside_the_task(start_cluster, tmp_path, results):

@@ -82,11 +82,14 @@ def test_temporary_directory_may_lie_in_an_external_input(cluster, start_worker,
     assert run_tasks(cluster, results, header, {"t": '[ -w "$TMPDIR" ]; touch out/x'}, **keys) == {"t/x": ""}
 
 
-@pytest.mark.parametrize("link_target", [None, "../tmp", "/tmp"])
-def test_tmp_and_var_tmp_differ_unless_the_image_links_them(cluster, start_worker, image, results, link_target):
+@pytest.mark.parametrize(
+    ("path", "link_target"),
+    [(None, None), ("var/tmp", "../tmp"), ("var/tmp", "/tmp"), ("tmp", "var/tmp"), ("tmp", "/var/tmp")],
+)
+def test_tmp_and_var_tmp_differ_unless_the_image_links_them(cluster, start_worker, image, results, path, link_target):
     if link_target:
-        (image / "var/tmp").rmdir()
-        (image / "var/tmp").symlink_to(link_target)
+        (image / path).rmdir()
+        (image / path).symlink_to(link_target)
     start_worker()
     write = "echo a > /tmp/f; echo b > /var/tmp/f; "
     commands = {"tmp": write + "ln -s /tmp/f out/x", "var": write + "ln -s /var/tmp/f out/x"}

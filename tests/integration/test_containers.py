@@ -14,7 +14,7 @@ from handoff import Client, Job
 from harness import BINARY, make_wait_command, read_tree, run_handoff, wait_until
 from object_store import SERVER_DIRECTORY
 from test_background_processes import get_exit, make_tasks
-from test_constant_directory import DIRECTORY, normalize_paths
+from test_constant_directory import DIRECTORY, make_recording_tasks, normalize_paths
 from test_inputs import AS_USER
 
 APPTAINER = SERVER_DIRECTORY.absolute() / "bin/apptainer"
@@ -87,7 +87,7 @@ def test_task_has_its_variables_paths_and_devices(cluster, start_worker, registr
     assert variables["PWD"] == DIRECTORY
     assert outputs == {
         "paths/x": "external\n" * 2,
-        "own-path/x": "/var/opt/handoff-task-HASH/bin:/bin:/task\n",
+        "own-path/x": "/var/opt/handoff-id/HASH/bin:/bin:/task\n",
         "host/x": DIRECTORY + "\n",
     }
 
@@ -303,9 +303,15 @@ def test_link_to_a_directory_with_an_external_input_is_refused(cluster, start_wo
 
 def test_tasks_have_different_paths_and_also_that_of_earlier_releases(cluster, start_worker, image, results):
     start_worker()
-    command = "pwd -P > f; ln -s /var/opt/handoff-task/work/f /var/opt/handoff-task/work/out/x"
+    command = "old=/var/opt/handoff-task; [ -x $old/bin/handoff ]; pwd -P > f; ln -s $old/work/f $old/work/out/x"
     cluster.run(
         "run", cluster.write_job(make_tasks(dict.fromkeys("ab", command), container=str(image))), "--results", results
     )
     paths = set(read_tree(results).values())
     assert [normalize_paths(path) for path in paths] == [f"{DIRECTORY}\n"] * 2
+
+
+def test_path_that_another_task_has_recorded_leads_into_the_own_sandbox(cluster, start_worker, image, results):
+    start_worker()
+    cluster.run("run", cluster.write_job(make_recording_tasks(container=str(image))), "--results", results)
+    assert read_tree(results) == {"call/x": "found\n"}
