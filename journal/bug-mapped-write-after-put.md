@@ -6,6 +6,7 @@
 
 **Fix.** The worker hashes the files of a source before the copy and after the command. Hashing only files that are open for writing was rejected on paper, because the lease
 that shows this needs the file's owner, and may miss a mapping behind an overlay.
+A file whose size is not that of its contents is not compared: the first version failed `handoff put x /proc/meminfo`, as a tester found.
 
 **Not fixed.** Such a write to a source that is then deleted or renamed. Keeping it open would keep its blocks beyond the disk limit.
 

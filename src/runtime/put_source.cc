@@ -40,7 +40,10 @@ void PutSource::add_tree(const FileView& view, const std::string& path) {
   if (std::ranges::count(tree.watches, nullptr) > 0) tree.watches.clear();
   tree.stamp = reaper::compute_tree_stamp(path.c_str());
   for (std::string& file_path : file_paths) {
-    if (const absl::StatusOr<FileDigest> digest = hash_file(file_path); digest.ok())
+    // The kernel generates the files of /proc and /sys at each read, and their sizes are not those of their contents.
+    const uint64_t size_bytes = std::filesystem::file_size(file_path, error);
+    if (error || size_bytes == 0) continue;
+    if (const absl::StatusOr<FileDigest> digest = hash_file(file_path); digest.ok() && digest->size_bytes == size_bytes)
       tree.digests.emplace_back(std::move(file_path), *digest);
   }
 }

@@ -63,6 +63,14 @@ def test_write_to_a_dirty_mapped_page_fails_the_attempt(start_cluster, tmp_path,
         assert "/work/f has changed since the start of its `handoff put`" in get_exit(cluster, name)["message"], name
 
 
+def test_file_that_the_kernel_generates_may_change_after_its_put(cluster, results):
+    command = (
+        'handoff put x /proc/uptime; first=$(< /proc/uptime); while [ "$(< /proc/uptime)" = "$first" ]; do :; done'
+    )
+    cluster.run("run", cluster.write_job(make_tasks({"t": command})), "--results", results)
+    assert len((results / "t/x").read_text().split()) == 2
+
+
 def test_source_that_only_a_container_sees_is_watched(start_cluster, tmp_path, results):
     (private := tmp_path / "private").mkdir()
     (tmp_path / "map.py").write_text(
