@@ -181,7 +181,13 @@ CRASHED_GATE = f"{{ {AFTER_EXIT}; first=$(seq 1000000 | head -n 1); touch out/pa
 @pytest.mark.parametrize(
     ("commands", "keys"),
     [
-        ({"put": f"{TRUNCATED_STREAM} | handoff put x - &"}, {}),
+        (
+            {
+                "put": f"{TRUNCATED_STREAM} | handoff put x - &",
+                "substituted-put": f"exec 3> >({TRUNCATED_STREAM} | handoff put x -)",
+            },
+            {},
+        ),
         (
             {"stdout": f"touch out/x; {TRUNCATED_STREAM} &", "stderr": f"touch out/x; {TRUNCATED_STREAM} >&2 &"},
             {"keep_logs": True},
@@ -213,6 +219,18 @@ def test_sigpipe_of_a_producer_fails_no_gate_with_kept_logs(start_cluster, resul
         "pipeline": f"head -n 1 <({PRODUCER} | cat) | tee out/x",
     }
     _, names = run_under_each_wrapper(start_cluster, results, commands, 0, keep_logs=True, optional_outputs=["pass"])
+    assert {name: (results / name / "x").read_text() for name in names} == dict.fromkeys(names, "a\n")
+
+
+def test_sigpipe_of_a_producer_fails_no_task_with_a_log_filter(start_cluster, results):
+    start_filter = "exec 2> >(tee log >&2)"
+    commands = {
+        "late": f"{start_filter}; head -n 1 <(echo a; {AFTER_EXIT}; exec seq 1000000) > out/x",
+        "pipeline": f"{start_filter}; head -n 1 <({PRODUCER} | cat) > out/x",
+        "unread": f"{start_filter}; echo a > out/x; true <(seq 999999) <(seq 999999)",
+        "early": f"{start_filter}; head -n 1 <(exec yes a) > out/x",
+    }
+    _, names = run_under_each_wrapper(start_cluster, results, commands, 0, keep_logs=True)
     assert {name: (results / name / "x").read_text() for name in names} == dict.fromkeys(names, "a\n")
 
 

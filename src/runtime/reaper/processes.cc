@@ -83,6 +83,20 @@ bool is_being_killed(long process) {
          (read_flags(process) & kSignaledFlag) != 0;
 }
 
+bool is_asynchronous(long process) {
+  StatusText status;
+  read_process_file(process, "status", status);
+  const char* ignored_mask = find_field(status, "\nSigIgn:\t");
+  return (parse_number(ignored_mask, 16) & 1 << (SIGINT - 1)) != 0;
+}
+
+bool is_runnable_subshell(long process) {
+  StatusText status;
+  read_process_file(process, "status", status);
+  const char state = *find_field(status, "\nState:\t");
+  return (state == 'R' || state == 'D') && (read_flags(process) & kForkWithoutExecFlag) != 0;
+}
+
 bool is_exiting(long process) { return (read_flags(process) & kExitingFlag) != 0; }
 
 void append_process_name(long process, ProcessNames& names) {

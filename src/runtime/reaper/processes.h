@@ -24,6 +24,12 @@ long read_local_id(long process);
 // Whether the process has SIGTERM or SIGKILL pending, or has already taken a fatal signal.
 bool is_being_killed(long process);
 
+// Whether the process ignores SIGINT, as do all that a shell without job control starts with `&`. Valid for a zombie.
+bool is_asynchronous(long process);
+
+// Whether the process has executed no program since its fork, and is runnable or waits for a page.
+bool is_runnable_subshell(long process);
+
 // Whether the process is gone or has begun to exit, and so has no descriptors.
 bool is_exiting(long process);
 

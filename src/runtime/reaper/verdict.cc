@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kMinDefaultTimeoutMs = 600'000;
 constexpr int64_t kListIntervalUs = 1'000'000;
+constexpr int64_t kMaxSubshellStartUs = 1'000'000;
 constexpr int kSignalExitCodeBase = 128;
 // A process beyond these limits gets no exemption.
 constexpr size_t kMaxProcessCount = 8192;
@@ -55,13 +56,14 @@ class ExitSnapshot {
       knows_open_files &= visit_processes(subreaper, [&](long process) {
         if (is_being_killed(process)) {
           killed_processes_.insert_element(static_cast<int>(read_local_id(process)));
-        } else if (!writes_to_inner_pipe(process, paths) && !is_exiting(process)) {
+        } else if (find_inner_pipe(process, "fd/1", paths) == 0 && !is_exiting(process)) {
           has_background_job_ = true;
         }
         knows_open_files &= add_writable_files(process) || is_exiting(process);
       });
     }
     if (knows_open_files) output_stamp_ = compute_tree_stamp(output_directory_, writable_inodes_.get_elements());
+    if (has_background_job_) find_abandoned_producers(subreaper, paths);
   }
 
   // Whether the process has died of a signal that it already had at the command's exit, as after `kill $!`.
@@ -77,11 +79,37 @@ class ExitSnapshot {
   // device or a log.
   bool has_background_job() const { return has_background_job_; }
 
+  // Whether the process was not started with `&`, and its stdout was the stdin of no remaining process, as for a
+  // `<(...)` whose reader has ended. Its SIGPIPE then affects no background job, such as a filter of the logs.
+  bool is_abandoned_producer(int process) const { return abandoned_producers_.has_element(process); }
+
  private:
-  static bool writes_to_inner_pipe(long process, const TaskPaths& paths) {
+  // Returns the inode of the pipe at /proc/PROCESS/NAME, or 0 if that is a log or no pipe.
+  static uint64_t find_inner_pipe(long process, std::string_view name, const TaskPaths& paths) {
     struct stat file {};
-    return read_file_status(AT_FDCWD, format_process_path(process, "fd/1").c_str(), file) == 0 &&
-           S_ISFIFO(file.st_mode) && std::ranges::count(paths.log_inodes, file.st_ino) == 0;
+    const bool is_pipe =
+        read_file_status(AT_FDCWD, format_process_path(process, name).c_str(), file) == 0 && S_ISFIFO(file.st_mode);
+    return is_pipe && std::ranges::count(paths.log_inodes, file.st_ino) == 0 ? file.st_ino : 0;
+  }
+
+  void find_abandoned_producers(Subreaper& subreaper, const TaskPaths& paths) {
+    // A subshell that has just been forked has not redirected its stdout yet.
+    constexpr timespec kInterval = {0, 1'000'000};
+    const int64_t deadline_us = read_monotonic_time_us() + kMaxSubshellStartUs;
+    FixedSet<uint64_t, kMaxOpenFileCount> stdin_inodes;
+    bool knows_readers = true;
+    knows_readers &= visit_processes(subreaper, [&](long process) {
+      while (is_runnable_subshell(process) && !is_asynchronous(process) &&
+             find_inner_pipe(process, "fd/1", paths) == 0 && read_monotonic_time_us() < deadline_us)
+        call_kernel(SYS_nanosleep, &kInterval, 0);
+      if (!stdin_inodes.insert_element(find_inner_pipe(process, "fd/0", paths))) knows_readers = false;
+    });
+    if (!knows_readers) return;
+    visit_processes(subreaper, [&](long process) {
+      const uint64_t inode = find_inner_pipe(process, "fd/1", paths);
+      if ((inode != 0 ? !stdin_inodes.has_element(inode) : is_exiting(process)) && !is_asynchronous(process))
+        abandoned_producers_.insert_element(static_cast<int>(read_local_id(process)));
+    });
   }
 
   // Returns false if it may have missed a file. An overlay changes the device number, so only the inode number counts.
@@ -103,6 +131,7 @@ class ExitSnapshot {
   const char* const output_directory_;
   bool has_background_job_ = false;
   FixedSet<int, kMaxProcessCount> killed_processes_;
+  FixedSet<int, kMaxProcessCount> abandoned_producers_;
   FixedSet<uint64_t, kMaxOpenFileCount> writable_inodes_;
   std::optional<uint64_t> output_stamp_;  // Empty if an output may have been open for writing.
 };
@@ -131,6 +160,7 @@ Verdict wait_for_orphans(Subreaper& subreaper, const BackgroundPolicy& policy, i
       policy.timeout_ms != 0 ? policy.timeout_ms : std::max(kMinDefaultTimeoutMs, command_run_time_us / 1000);
   // The verdict if the outputs turn out to be touched. It waits for the end, because they may still change.
   std::optional<Verdict> broken_pipe_verdict;
+  bool has_broken_job = false;
   int64_t waited_us = 0;
   int64_t listed_at_us = 0;
   for (int64_t now_us = read_monotonic_time_us();;) {
@@ -140,7 +170,7 @@ Verdict wait_for_orphans(Subreaper& subreaper, const BackgroundPolicy& policy, i
       if (!snapshot.are_outputs_untouched()) return *broken_pipe_verdict;
       broken_pipe_verdict->kind = Verdict::Kind::kBackgroundPipeBroken;
       broken_pipe_verdict->has_termination_signal = verdict.has_termination_signal;
-      return snapshot.has_background_job() ? *broken_pipe_verdict : verdict;
+      return has_broken_job ? *broken_pipe_verdict : verdict;
     }
     if (event.kind == EventKind::kCancelled) return {.kind = Verdict::Kind::kCancelled};
     // A subshell reports the signal that has ended its last program as an exit code.
@@ -152,6 +182,7 @@ Verdict wait_for_orphans(Subreaper& subreaper, const BackgroundPolicy& policy, i
                             event.wait_status, verdict.process_names};
       if (signal_number != SIGPIPE) return failure;
       broken_pipe_verdict = failure;
+      has_broken_job |= snapshot.has_background_job() && !snapshot.is_abandoned_producer(event.process);
     }
     // The reaper program is paused with its task, and notices that only as a long interval.
     const int64_t previous_us = now_us;
