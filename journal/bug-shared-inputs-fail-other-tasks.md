@@ -8,10 +8,11 @@ Beside a task that read 45,000 files, every task with `keep_logs` failed, and a 
 
 **Cause.** Each linked file beyond the leases took a watch until none was left.
 
-**Fix.** Each of the worker's two `ChangeWatcher`s takes at most a quarter of the limit. Further files are copied, or compared by size and time behind an overlay.
+**Fix.** Each of the worker's two `ChangeWatcher`s takes at most a quarter of the limit. Further files get a lease, or are compared by size and time behind an overlay. Only those beyond
+the leases too are copied. The first version copied them all, and a tester showed that a directory of 40% of the disk then failed its second reader.
 Several workers of one user can still use up the limit together.
 
-**Test.** `test_large_directory_leaves_watches_for_kept_logs` in `tests/integration/test_input_copies.py`.
+**Test.** `test_large_directory_leaves_watches_for_kept_logs` and `test_directory_beyond_the_limit_of_watches_needs_no_second_copy` in `tests/integration/test_input_copies.py`.
 
 ## A deleted file of an unpacked directory
 

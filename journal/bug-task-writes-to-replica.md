@@ -21,6 +21,14 @@ The worker's state machine grants each copy and charges a shared one once. The c
 
 Downloads with a durable copy elsewhere are copied too, because the scheduler may promote one at any time.
 
+A tester found three faults in the first rules for granting a copy.
+
+| Fault | Rule |
+|---|---|
+| On a file system that another program had filled, the copy took the space of an exact `disk` hint, in every attempt | The reservations count against the file system's free space too |
+| A `never` task that wrote to an input of a third of the disk got no copy, and ran twice | With a hint, its copies may take all unreserved space |
+| A `never` task without a hint needed the space of its copy, and ran twice | Its copies take an eighth, because a write to an input is rarer than large outputs. That only moves the boundary: see [the open faults](bug-input-copy-takes-needed-space.md) |
+
 **Not fixed.** On such a disk the lease still misses `open(O_RDONLY | O_TRUNC)`, a write while the worker dies, and a writer that survives the kill, as in Docker. If the leases
 are used up too, a recomputable replica is linked with only a watch.
 

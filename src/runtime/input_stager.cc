@@ -42,6 +42,7 @@ class InputStager::Run {
       : stager_(stager),
         copies_small_files_(assign.input_contents_size() <= kMaxCopiedInputCount),
         is_unrepeatable_(assign.is_unrepeatable()),
+        has_disk_hint_(assign.has_disk_hint()),
         working_directory_(sandbox_path + "/work/"),
         claim_disk_(claim_disk),
         reservation_(reservation),
@@ -96,15 +97,14 @@ class InputStager::Run {
   // The task can write to the inode at `path`, so that is the replica's only if the disk has no space for a copy.
   absl::Status stage_writable_file(const std::shared_ptr<SharedFile>& replica, const ObjectContent& content,
                                    const std::string& path, bool is_irreplaceable) {
-    // An attempt that needs the space of its copy runs again.
-    const bool may_use_all_space = is_irreplaceable && !is_unrepeatable_;
+    const uint32_t space_divisor = get_space_divisor(is_irreplaceable);
     const bool is_private = prefers_private_copy(*replica) || content.size_bytes <= kMaxSmallInputBytes;
-    if (is_private && request_copy(*replica, may_use_all_space)) return copy_granted_file(*replica, path);
-    HANDOFF_ASSIGN_OR_RETURN(const bool is_linked, link_staged_copy(*replica, content, path, may_use_all_space));
+    if (is_private && request_copy(*replica, space_divisor)) return copy_granted_file(*replica, path);
+    HANDOFF_ASSIGN_OR_RETURN(const bool is_linked, link_staged_copy(*replica, content, path, space_divisor));
     if (is_linked) return absl::OkStatus();
-    if (!is_private && request_copy(*replica, may_use_all_space)) return copy_granted_file(*replica, path);
+    if (!is_private && request_copy(*replica, space_divisor)) return copy_granted_file(*replica, path);
     if (link_file(replica, path, InputLinker::Guard::kLease)) return absl::OkStatus();
-    if (request_copy(*replica, /*may_use_all_space=*/true)) return copy_granted_file(*replica, path);
+    if (request_copy(*replica, /*space_divisor=*/1)) return copy_granted_file(*replica, path);
     // Neither space nor a lease is left. A write would cost a rerun of the producer, and a refusal the whole job.
     if (!is_irreplaceable && link_file(replica, path, InputLinker::Guard::kWatch)) return absl::OkStatus();
     return claim_and_copy_file(*replica, path);
@@ -112,32 +112,35 @@ class InputStager::Run {
 
   // Returns false if the disk has no space for the copy that attempts share, or if it cannot be linked.
   absl::StatusOr<bool> link_staged_copy(const SharedFile& replica, const ObjectContent& content,
-                                        const std::string& path, bool may_use_all_space) {
+                                        const std::string& path, uint32_t space_divisor) {
     bool is_refused = false;
     const absl::StatusOr<StagedCopy*> copy =
         stager_.cache_.acquire_copy(replica.id, content, /*is_writable=*/true, [&](uint64_t serial, bool is_new) {
-          is_refused = (is_new && !has_file_system_space(replica)) ||
-                       !reservation_.request_copy({.input = replica.id,
-                                                   .size_bytes = content.size_bytes,
-                                                   .shared_copy_id = serial,
-                                                   .may_use_all_space = may_use_all_space});
+          is_refused = !request_copy(replica, space_divisor, serial, is_new);
           return is_refused ? absl::ResourceExhaustedError("no space for a copy") : absl::OkStatus();
         });
     if (is_refused) return false;
     HANDOFF_RETURN_IF_ERROR(copy.status());
     staged_.copies.push_back(*copy);
-    return link_file((*copy)->entries.front().file, path, InputLinker::Guard::kWatch);
+    return link_guarded_file((*copy)->entries.front().file, path);
   }
 
-  // The file system may have less space than the disk limit, as when other programs write to it.
-  bool has_file_system_space(const SharedFile& replica) const {
-    return replica.digest.size_bytes <= stager_.store_.get_free_space().measure_bytes() / 2;
+  // Returns InputCopyRequested::space_divisor. An attempt runs again if it needs the space of its copy, which a `disk`
+  // hint rules out, or if it writes to an input without a copy, which is rarer.
+  uint32_t get_space_divisor(bool is_irreplaceable) const {
+    if (!is_unrepeatable_) return is_irreplaceable ? 1 : 2;
+    if (has_disk_hint_) return 1;
+    return is_irreplaceable ? 2 : 8;
   }
 
-  bool request_copy(const SharedFile& replica, bool may_use_all_space) {
-    return has_file_system_space(replica) &&
-           reservation_.request_copy(
-               {.input = replica.id, .size_bytes = replica.digest.size_bytes, .may_use_all_space = may_use_all_space});
+  bool request_copy(const SharedFile& replica, uint32_t space_divisor, uint64_t shared_copy_id = 0,
+                    bool is_new = true) {
+    return reservation_.request_copy(
+        {.input = replica.id,
+         .size_bytes = replica.digest.size_bytes,
+         .shared_copy_id = shared_copy_id,
+         .space_divisor = space_divisor,
+         .file_system_free_bytes = is_new ? stager_.store_.get_free_space().measure_bytes() : UINT64_MAX});
   }
 
   bool take_unreserved_bytes(uint64_t size_bytes, uint64_t max_bytes) {
@@ -173,8 +176,12 @@ class InputStager::Run {
     const std::string target_path = staged_.overlay
                                         ? staged_.overlay->add_file(path, file->mode, size_bytes, modified_at_ns_)
                                         : working_directory_ + path;
-    if (link_file(file, target_path, InputLinker::Guard::kWatch)) return absl::OkStatus();
-    return claim_and_copy_file(*file, target_path);
+    return link_guarded_file(file, target_path) ? absl::OkStatus() : claim_and_copy_file(*file, target_path);
+  }
+
+  // Prefers a watch, because a lease needs a descriptor and lets no writer continue.
+  bool link_guarded_file(const std::shared_ptr<SharedFile>& file, const std::string& path) {
+    return link_file(file, path, InputLinker::Guard::kWatch) || link_file(file, path, InputLinker::Guard::kLease);
   }
 
   bool link_file(const std::shared_ptr<SharedFile>& file, const std::string& path, InputLinker::Guard guard) {
@@ -212,6 +219,7 @@ class InputStager::Run {
   InputStager& stager_;
   const bool copies_small_files_;
   const bool is_unrepeatable_;  // A change by another task must not make this one run again.
+  const bool has_disk_hint_;
   const std::string working_directory_;
   const DiskClaim& claim_disk_;
   DiskReservation& reservation_;

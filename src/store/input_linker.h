@@ -36,15 +36,17 @@ struct InputLinks {
 };
 
 // A change of the bytes, mode, owner or modification time of a linked file invalidates the attempts that share it. An
-// attempt that alone can have made the change continues, unless it has changed the bytes of a replica. Thread-safe.
+// attempt that alone can have made the change continues, unless it has changed the bytes of a replica or of a leased
+// file, or a link that could have changed them may exist outside its sandbox. Thread-safe.
 class InputLinker {
  public:
   // What notices a write to a linked file.
   enum class Guard {
     // An inotify watch, afterwards. Behind an overlay, the size and the time suffice if no watch is available.
     kWatch,
-    // A read lease, for a replica that the disk has no space to copy. A process that opens the file for writing blocks
-    // until all users have released their links, and this process receives SIGIO, which it must block or handle.
+    // A read lease, for a replica that the disk has no space to copy, and for the files beyond the limit of watches. A
+    // process that opens the file for writing blocks until all users have released their links, and this process
+    // receives SIGIO, which it must block or handle.
     kLease,
   };
 

@@ -239,10 +239,12 @@ void AttemptTable::handle_event(const DiskRequested& event) {
 }
 
 bool AttemptTable::has_space_for_copy(const InputCopyRequested& request) const {
-  if (request.may_use_all_space) return context_.has_disk_space(request.size_bytes);
+  if (context_.disk.reserved_bytes + 2 * request.size_bytes > request.file_system_free_bytes) return false;
+  if (request.space_divisor == 1) return context_.has_disk_space(request.size_bytes);
   uint64_t queued_bytes = 0;
   for (const auto& [key, attempt] : queue_) queued_bytes += attempt->has_sandbox ? 0 : attempt->reserved_bytes;
-  return context_.has_disk_space(queued_bytes + input_copy_bytes_ + 2 * request.size_bytes);
+  return context_.has_disk_space(queued_bytes + (request.space_divisor - 1) * input_copy_bytes_ +
+                                 request.space_divisor * request.size_bytes);
 }
 
 void AttemptTable::handle_event(const InputCopyRequested& event) {

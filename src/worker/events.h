@@ -100,8 +100,9 @@ struct InputCopyRequested {
   SandboxId sandbox = 0;
   ObjectId input;
   uint64_t size_bytes = 0;
-  uint64_t shared_copy_id = 0;     // Identifies a copy that is charged once for all its attempts. 0: a private copy.
-  bool may_use_all_space = false;  // Otherwise the copies leave half of the unreserved space to attempts that grow.
+  uint64_t shared_copy_id = 0;  // Identifies a copy that is charged once for all its attempts. 0: a private copy.
+  uint32_t space_divisor = 2;   // All copies may take 1/space_divisor of the unreserved space, and attempts the rest.
+  uint64_t file_system_free_bytes = UINT64_MAX;  // Other programs may have left less than the disk limit.
 };
 
 // Optional. Another process has changed a linked input of this attempt, or has opened a replica for writing.

@@ -118,3 +118,66 @@ def test_large_directory_leaves_watches_for_kept_logs(start_worker, run_tasks, t
     ]
     run_tasks(cluster, tasks)
     assert cluster.get_status(1)["attempt_count"] == 5
+
+
+def test_write_through_a_moved_input_does_not_reach_a_reader(start_worker, run_tasks, tmp_path):
+    cluster = start_worker("root_without_mounts", cpus=3)
+    archive, started, edited = tmp_path / "archive", tmp_path / "started", tmp_path / "edited"
+    tasks = [
+        {"name": "p", "command": "(echo saved; head -c 2MB /dev/zero) > out/x", "outputs": ["x"]},
+        make_task("first", "touch out/x", ["p/x"]),  # It gets a private copy.
+        make_task("archive", f"mv in/p/x {archive}; touch out/x", ["p/x", "first/x"]),
+        make_task(
+            "edit", f"{make_wait_command(started)}; echo edited > {archive}; touch {edited} out/x", ["archive/x"]
+        ),
+        make_task(
+            "read", f"touch {started}; {make_wait_command(edited)}; head -n 1 in/p/x > out/x", ["p/x", "archive/x"]
+        ),
+    ]
+    assert run_tasks(cluster, tasks)["read"] == "saved\n"
+
+
+def test_directory_beyond_the_limit_of_watches_needs_no_second_copy(start_worker, run_tasks):
+    set_limit = 'echo 200 > /proc/sys/user/max_inotify_watches && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "sh", "-c", set_limit, "sh"]
+    cluster = start_worker("default", "--disk-limit", 50 * MEGABYTE, prefix=prefix)
+    create, count = "mkdir out/d; head -c 20MB /dev/zero | split -b 100000 - out/d/", "cat in/p/d/* | wc -c > out/x"
+    keys = {"wrapper": ["env"], "disk": "100KB"}
+    tasks = [
+        {"name": "p", "command": create, "outputs": ["d"], "disk": "42MB"},
+        make_task("first", count, ["p/d"], **keys),  # It gets a private copy.
+        make_task("second", count, ["p/d", "first/x"], **keys),
+        make_task("writer", f"for path in in/p/d/*; do echo >> $path; done; {count}", ["p/d", "second/x"], **keys),
+    ]
+    expected_sizes = {"first": 20 * MEGABYTE, "second": 20 * MEGABYTE, "writer": 20 * MEGABYTE + 200}
+    assert {name: int(text) for name, text in run_tasks(cluster, tasks).items()} == expected_sizes
+
+
+def test_copy_leaves_reserved_space_on_a_small_file_system(start_cluster, run_tasks, tmp_path):
+    """The disk limit exceeds the file system, as after another program has written to it."""
+    cluster = start_cluster(worker_count=0)
+    (directory := cluster.directory / "worker").mkdir()
+    mount = f'mount -t tmpfs -o size={95 * MEGABYTE} tmpfs {directory} && exec "$@"'
+    cluster.launchers["worker"] = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, "sh"]
+    cluster.start_worker("--disk-limit", 300 * MEGABYTE, name="worker")
+    command = "head -c 50MB /dev/zero > scratch; wc -c < in/p/x > out/x"
+    consumer = make_task("c", command, ["p/x"], disk="51MB", wrapper=["env"])
+    assert run_tasks(cluster, [make_producer(30 * MEGABYTE), consumer]) == {"c": f"{30 * MEGABYTE}\n"}
+    assert cluster.get_status(1)["attempt_count"] == 2
+
+
+@pytest.mark.parametrize(
+    ("size_mb", "command", "keys"),
+    [
+        (40, "echo row >> in/p/x", {"disk": "100KB"}),
+        (22, "for _ in {1..60}; do head -c 1MB in/p/x >> scratch; sleep 0.03; done", {}),
+    ],
+    ids=["writes_input", "needs_space"],
+)
+def test_never_task_runs_once_on_a_tight_disk(start_worker, run_tasks, tmp_path, size_mb, command, keys):
+    cluster = start_worker("root_without_mounts", "--disk-limit", 100 * MEGABYTE, "--resource", "main=1")
+    cluster.start_worker(name="spare")  # For the second copy of the output.
+    counter = tmp_path / "counter"
+    consumer = make_task("c", f"echo >> {counter}; {command}; touch out/x", ["p/x"], rerun="never", **keys)
+    run_tasks(cluster, [task | {"resources": {"main": 1}} for task in (make_producer(size_mb * MEGABYTE), consumer)])
+    assert counter.read_text() == "\n"
