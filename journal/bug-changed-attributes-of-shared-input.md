@@ -10,8 +10,11 @@
 **Fix.** The mode, owner and time of every linked file are compared when an attempt starts, puts and ends, and periodically. If several attempts can have made a change, all
 run again, and later readers get private copies. A sole author keeps its change until its outputs are stored. A `rerun = "never"` task gets private copies if the disk has room, and tasks behind an overlay share no unpacked directory with the others.
 
+At first the repeated attempts demanded copies, so a tester's job that ran `chmod a-w` on an input of over half the disk failed for space. Such attempts now end with `OUTCOME_LINK_REFUSED`,
+which demands none, and the worker admits one reader of that replica at a time until a copy fits. Ignoring the write permission was rejected on paper: it would not help `chmod +x`.
+
 **Not fixed.** A change that its author undoes between two comparisons. The change time and `IN_ATTRIB` cannot show it, because each link and unlink of another attempt raises both.
 
-**Tests.** `test_attributes_of_a_shared_file_are_private` in `tests/integration/test_input_copies.py`, and `InputLinkerTest`.
+**Tests.** `test_attributes_of_a_shared_file_are_private` and `test_tasks_may_change_the_mode_of_an_input_without_space_for_a_copy` in `tests/integration/test_input_copies.py`, and `InputLinkerTest`.
 
-**Cost.** Concurrent tasks that run `chmod` on a shared file run twice.
+**Cost.** Concurrent tasks that run `chmod` on a shared file run twice, and one at a time on a disk without room for a copy.

@@ -67,7 +67,9 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
                .max_lease_count = get_descriptor_limit() / 2,
                .unreserved_bytes = allows_unreserved_copies_ ? kUnreservedBytes : 0},
               {.on_invalidated = [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
-               .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); }}),
+               .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); },
+               .on_replica_attributes_changed =
+                   [this](const ObjectId& id) { loop_.post_event(ReplicaAttributesChanged{id}); }}),
       constant_paths_(worker_directory / "jobs" / "probe"),
       pool_(store, kIdleSandboxesPerCpu * config.cpus, allows_unreserved_copies_),
       undeletable_directories_(worker_directory),

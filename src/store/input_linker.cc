@@ -233,6 +233,7 @@ bool InputLinker::check_file(LinkedFile& linked, const std::string& path, bool q
   const std::vector<InputLinks*> authors = list_possible_authors(linked);
   if (authors.empty() && restore_attributes(*inode_path, *linked.original)) return true;
   if (authors.empty()) handle_byte_change(linked);
+  if (!authors.empty() && linked.file->is_replica) callbacks_.on_replica_attributes_changed(linked.file->id);
   if (authors.size() < 2) return false;
   record_conflict(*linked.file);
   for (InputLinks* author : authors) invalidate_user(*author);

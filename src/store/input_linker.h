@@ -53,6 +53,8 @@ class InputLinker {
   struct Callbacks {
     std::function<void(SandboxId)> on_invalidated;
     std::function<void(const ObjectId&)> on_replica_damaged;
+    // A task has changed the attributes of a linked replica. It precedes the invalidations, and may be repeated.
+    std::function<void(const ObjectId&)> on_replica_attributes_changed;
   };
 
   InputLinker(ReplicaStore& store, size_t max_lease_count, Callbacks callbacks)

@@ -76,8 +76,8 @@ void AttemptTable::start_attempts() {
     if (std::exchange(priority, attempt.assign->priority()) != attempt.assign->priority()) {
       free_cpus -= std::min(free_cpus, std::exchange(preparing_cpus, 0));
     }
-    if (attempt.phase == Phase::kQueued &&
-        (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt))) {
+    if (attempt.phase == Phase::kQueued && (context_.is_removing_directory(attempt.id.job) ||
+                                            !has_local_inputs(attempt) || waits_for_exclusive_input(attempt))) {
       continue;
     }
     // An attempt that waits for units holds up only the later attempts that request the same resource.
@@ -181,6 +181,7 @@ void AttemptTable::handle_event(const MemoryMeasured& event) {
 void AttemptTable::handle_event(const ReplicasDeleted& event) {
   replicas_.handle_event(event);
   const std::set<ObjectId> deleted_ids(event.ids.begin(), event.ids.end());
+  for (const ObjectId& id : event.ids) exclusive_inputs_.erase(id);
   for (auto& [sandbox, attempt] : attempts_) {
     if (!attempt.has_sandbox || attempt.assign->copy_inputs()) continue;
     for (size_t index = 0; index < attempt.inputs.size(); ++index) {
@@ -263,6 +264,28 @@ void AttemptTable::handle_event(const InputCopyRequested& event) {
     return;
   input_copy_bytes_ += event.size_bytes;
   context_.disk.stored_bytes += event.size_bytes;
+}
+
+void AttemptTable::handle_event(const ReplicaAttributesChanged& event) {
+  const bool is_first_change = exclusive_inputs_.insert(event.id).second;
+  for (auto& [sandbox, attempt] : attempts_) {
+    // The first condition limits the repetitions to one per task and one per replica.
+    attempt.has_input_conflict |=
+        (is_first_change || !attempt.assign->follows_failure()) && std::ranges::count(attempt.inputs, event.id) > 0;
+  }
+}
+
+bool AttemptTable::waits_for_exclusive_input(const Attempt& attempt) const {
+  for (int index = 0; !exclusive_inputs_.empty() && index < attempt.assign->input_objects_size(); ++index) {
+    const std::optional<ObjectId> id = find_input(attempt, index);
+    if (!id || !exclusive_inputs_.contains(*id)) continue;
+    const bool is_in_use = std::ranges::any_of(attempts_, [&](const auto& entry) {
+      return entry.second.has_sandbox && std::ranges::count(entry.second.inputs, *id) > 0;
+    });
+    if (is_in_use && !has_space_for_copy({.size_bytes = attempt.assign->input_contents(index).size_bytes()}))
+      return true;
+  }
+  return false;
 }
 
 void AttemptTable::release_input_copies(Attempt& attempt) {

@@ -97,6 +97,7 @@ void AttemptTable::keep_only(const std::set<AttemptId>& resumed_ids) {
 }
 
 void AttemptTable::forget_job(JobId job) {
+  std::erase_if(exclusive_inputs_, [job](const ObjectId& id) { return id.job == job; });
   for (auto entry = sandbox_ids_.lower_bound({job, 0, 0}); entry != sandbox_ids_.end() && entry->first.job == job;) {
     forget_attempt(attempts_.at((entry++)->second), false);
   }
@@ -134,6 +135,13 @@ void AttemptTable::kill_attempt(Attempt& attempt, pb::Outcome outcome, std::stri
 }
 
 void AttemptTable::finish_attempt(Attempt& attempt, pb::Outcome outcome, std::string message) {
+  // After either outcome, the scheduler would demand space for a copy, which no disk may have.
+  const bool has_failed_copy = outcome == pb::OUTCOME_DISK_FULL && attempt.phase == Phase::kPreparing;
+  if (attempt.has_input_conflict && (outcome == pb::OUTCOME_INPUT_WRITTEN || has_failed_copy)) {
+    outcome = pb::OUTCOME_LINK_REFUSED;
+    message = "a task has changed the mode, owner or time of a shared input";
+    attempt.report.clear_peak_disk_bytes();
+  }
   attempt.phase = Phase::kFinished;
   queue_.erase(attempt.get_queue_key());
   if (attempt.has_sandbox) context_.effects.emplace_back(RemoveSandbox{attempt.sandbox});

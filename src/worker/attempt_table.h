@@ -46,6 +46,7 @@ class AttemptTable {
   void handle_event(const DiskRequested& event);
   void handle_event(const InputCopyRequested& event);
   void handle_event(const ReplicasDeleted& event);
+  void handle_event(const ReplicaAttributesChanged& event);
   void handle_event(const SharedInputWritten& event);
   void handle_event(const SandboxRemoved& event);
 
@@ -109,6 +110,7 @@ class AttemptTable {
     TimeUs grown_at_us = 0;            // When sandbox_bytes last grew.
     uint64_t deleted_input_bytes = 0;  // Of inputs whose last link is in the sandbox.
     std::set<ObjectId> copied_inputs;  // Those with a granted InputCopyRequested.
+    bool has_input_conflict = false;   // Its failure may be due to a ReplicaAttributesChanged, so it needs no copies.
     uint64_t private_copy_bytes = 0;
     std::vector<uint64_t> shared_copy_ids;
     uint64_t output_bytes = 0;  // In stored_outputs.
@@ -148,6 +150,8 @@ class AttemptTable {
   // Leaves the reservation unchanged if the disk has no space for `total_bytes`. Emits GrantDisk in either case.
   void extend_reservation(Attempt& attempt, uint64_t total_bytes);
   bool has_space_for_copy(const InputCopyRequested& request) const;
+  // Whether a queued attempt needs one of exclusive_inputs_ that another attempt has, without space for a copy.
+  bool waits_for_exclusive_input(const Attempt& attempt) const;
   void release_input_copies(Attempt& attempt);
   // Returns the bytes of the granted copies that no other attempt uses.
   uint64_t get_own_copy_bytes(const Attempt& attempt) const;
@@ -177,7 +181,8 @@ class AttemptTable {
   std::map<QueueKey, Attempt*> queue_;     // Not started.
   std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
   std::map<uint64_t, SharedCopy> shared_copies_;
-  uint64_t input_copy_bytes_ = 0;  // Of the granted copies, private and shared.
+  uint64_t input_copy_bytes_ = 0;        // Of the granted copies, private and shared.
+  std::set<ObjectId> exclusive_inputs_;  // The replicas with a ReplicaAttributesChanged.
   uint32_t used_cpus_ = 0;
   uint64_t used_memory_bytes_ = 0;
   ResourceCounts used_resource_counts_;

@@ -105,6 +105,11 @@ struct InputCopyRequested {
   uint64_t file_system_free_bytes = UINT64_MAX;  // Other programs may have left less than the disk limit.
 };
 
+// Optional. A task has changed the mode, owner or time of a replica that it has got as a link instead of a copy.
+struct ReplicaAttributesChanged {
+  ObjectId id;
+};
+
 // Optional. Another process has changed a linked input of this attempt, or has opened a replica for writing.
 struct SharedInputWritten {
   SandboxId sandbox = 0;
@@ -230,12 +235,12 @@ struct ProcessResumed {
   TimeUs stopped_us = 0;
 };
 
-using Event =
-    std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
-                 OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested, InputCopyRequested,
-                 SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
-                 ReplicaSynced, ReplicaRenamed, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved,
-                 DiskScanned, StatisticsUpdated, EnvironmentChanged, DiskProbed, DrainRequested, TimeLimitChanged,
-                 ProcessResumed, BackgroundProcessesChanged, ProbeFinished, ReplicasRecovered, OrderFinished>;
+using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited,
+                           PutStored, OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested,
+                           InputCopyRequested, ReplicaAttributesChanged, SharedInputWritten, SandboxRemoved,
+                           DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaRenamed,
+                           ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved, DiskScanned,
+                           StatisticsUpdated, EnvironmentChanged, DiskProbed, DrainRequested, TimeLimitChanged,
+                           ProcessResumed, BackgroundProcessesChanged, ProbeFinished, ReplicasRecovered, OrderFinished>;
 
 }  // namespace handoff::worker

@@ -181,3 +181,13 @@ def test_never_task_runs_once_on_a_tight_disk(start_worker, run_tasks, tmp_path,
     consumer = make_task("c", f"echo >> {counter}; {command}; touch out/x", ["p/x"], rerun="never", **keys)
     run_tasks(cluster, [task | {"resources": {"main": 1}} for task in (make_producer(size_mb * MEGABYTE), consumer)])
     assert counter.read_text() == "\n"
+
+
+@pytest.mark.parametrize("cpus", [1, 3])
+def test_tasks_may_change_the_mode_of_an_input_without_space_for_a_copy(start_worker, run_tasks, cpus):
+    cluster = start_worker("root_without_mounts", "--disk-limit", 40 * MEGABYTE, cpus=cpus)
+    command = "stat -c %a in/p/x > out/x; chmod MODE in/p/x; sleep 0.4; stat -c %a in/p/x >> out/x"
+    modes = ["400", "440", "444", "644", "700"]
+    tasks = [make_task(f"t{mode}", command.replace("MODE", mode), ["p/x"], disk="10KB") for mode in modes]
+    outputs = run_tasks(cluster, [make_producer(24 * MEGABYTE), *tasks])
+    assert outputs == {f"t{mode}": f"755\n{mode}\n" for mode in modes}

@@ -44,7 +44,7 @@ class InputLinkerTest : public StoreTest {
   InputLinker linker_{store_,
                       1,
                       {[this](SandboxId sandbox) { invalidated_.push_back(sandbox); },
-                       [this](const ObjectId& id) { damaged_ids_.push_back(id); }}};
+                       [this](const ObjectId& id) { damaged_ids_.push_back(id); }, [](const ObjectId&) {}}};
 };
 
 TEST_F(InputLinkerTest, SoleRunningUserKeepsChangedCopy) {
