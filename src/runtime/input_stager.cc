@@ -179,7 +179,7 @@ class InputStager::Run {
     return link_guarded_file(file, target_path) ? absl::OkStatus() : claim_and_copy_file(*file, target_path);
   }
 
-  // Prefers a watch, because a lease needs a descriptor and lets no writer continue.
+  // Prefers a watch, because a lease needs a descriptor.
   bool link_guarded_file(const std::shared_ptr<SharedFile>& file, const std::string& path) {
     return link_file(file, path, InputLinker::Guard::kWatch) || link_file(file, path, InputLinker::Guard::kLease);
   }

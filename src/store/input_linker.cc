@@ -20,9 +20,6 @@ struct LinkedFile {
   std::unique_ptr<ChangeWatcher::Watch> watch;
   FileDescriptor lease;
   bool has_changed_bytes = false;
-  // The links of unknown owners at the first link, and the attempts that have started since. A task can move its link
-  // out of its sandbox, so an attempt still counts after its end.
-  size_t holder_count = 0;
   std::vector<InputLinks*> users;
 };
 
@@ -79,7 +76,6 @@ bool create_link(LinkedFile& linked, const std::string& path, int64_t modified_a
     if (::stat(path.c_str(), &status) != 0) return false;
   }
   linked.original = status;
-  linked.holder_count = std::max<size_t>(status.st_nlink, 2) - 2;  // Without file.path and `path`.
   linked.modified_at_ns = modified_at_ns;
   return true;
 }
@@ -142,7 +138,6 @@ void InputLinker::start_attempt(InputLinks& links) {
   for (const auto& [linked, path] : links.files) {
     const std::lock_guard lock(linked->mutex);
     if (!check_file(*linked, path, /*queries_watch=*/!links.is_behind_overlay)) invalidate_user(links);
-    ++linked->holder_count;
   }
   if (!links.is_invalidated) links.phase = Phase::kRunning;
 }
@@ -240,18 +235,15 @@ bool InputLinker::check_file(LinkedFile& linked, const std::string& path, bool q
   return false;
 }
 
+// Even a sole user may not be the writer, because another task can have moved its link out of its sandbox.
 void InputLinker::handle_byte_change(LinkedFile& linked) {
   if (std::exchange(linked.has_changed_bytes, true)) return;
   SharedFile& file = *linked.file;
-  const std::vector<InputLinks*> authors = list_possible_authors(linked);
   file.is_damaged = true;
-  const bool has_sole_author = authors.size() == 1 && linked.holder_count <= 1;
-  if (!authors.empty() && !has_sole_author) record_conflict(file);
+  if (!list_possible_authors(linked).empty()) record_conflict(file);
   if (file.is_replica) callbacks_.on_replica_damaged(file.id);
   for (InputLinks* user : linked.users) {
-    // A lease blocks the writer until all users have released their links.
-    const bool keeps_file = !file.is_replica && !linked.lease.is_open() && has_sole_author && authors.front() == user;
-    if (user->phase != Phase::kFinished && !keeps_file) invalidate_user(*user);
+    if (user->phase != Phase::kFinished) invalidate_user(*user);
   }
 }
 

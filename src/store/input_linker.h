@@ -36,8 +36,7 @@ struct InputLinks {
 };
 
 // A change of the bytes, mode, owner or modification time of a linked file invalidates the attempts that share it. An
-// attempt that alone can have made the change continues, unless it has changed the bytes of a replica or of a leased
-// file, or a link that could have changed them may exist outside its sandbox. Thread-safe.
+// attempt that alone can have changed the mode, owner or time continues. Thread-safe.
 class InputLinker {
  public:
   // What notices a write to a linked file.
