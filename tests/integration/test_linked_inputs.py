@@ -1,25 +1,41 @@
 """A hard link to a replica changes neither a task's result, nor its retries, nor its disk limit."""
 
+import pytest
 from harness import make_wait_command, read_tree, wait_until
 from test_inputs import MEGABYTE, make_task
 
 WITHOUT_OVERLAY = ["env"]  # As a wrapper.
 
 
-def test_write_of_another_program_reaches_no_result(start_cluster, tmp_path, results):
+@pytest.mark.parametrize("pattern", [f"*.{2 * MEGABYTE}.*", "staged-*"], ids=["replica", "shared_copy"])
+def test_write_of_another_program_reaches_no_result(start_cluster, tmp_path, results, pattern):
     cluster = start_cluster(worker_count=1)
     started, gate = tmp_path / "started", tmp_path / "gate"
     producer = {"name": "produce", "command": f"head -c {2 * MEGABYTE} <(yes) > out/x", "outputs": ["x"]}
     command = f"touch {started}; {make_wait_command(gate)}; head -c 1 in/produce/x > out/x"
-    job_id = cluster.submit([producer, make_task("read", command, ["produce/x"], wrapper=WITHOUT_OVERLAY)])
+    # The first reader gets a private copy.
+    first = make_task("first", "touch out/x", ["produce/x"], wrapper=WITHOUT_OVERLAY, results=[])
+    reader = make_task("read", command, ["produce/x", "first/x"], wrapper=WITHOUT_OVERLAY)
+    job_id = cluster.submit([producer, first, reader])
     wait_until(started.exists)
-    [replica] = cluster.workers["worker-0"].directory.glob(f"jobs/1/*.{2 * MEGABYTE}.*")
-    replica.chmod(0o644)
-    with replica.open("r+b") as file:
+    [path] = cluster.workers["worker-0"].directory.glob(f"jobs/1/{pattern}")
+    with path.open("r+b") as file:
         file.write(b"n")
     gate.touch()
     cluster.run("collect", job_id, "--results", results)
     assert read_tree(results) == {"read/x": "y"}
+
+
+def test_failed_nonblocking_open_of_a_leased_replica_reaches_no_result(start_cluster, results):
+    """The input exceeds a third of the disk limit, so the first attempt gets no copy."""
+    cluster = start_cluster(worker_count=0)
+    cluster.start_worker("--disk-limit", 50 * MEGABYTE)
+    producer = {"name": "p", "command": "head -c 20MB /dev/zero > out/x", "outputs": ["x"], "disk": "21MB"}
+    command = "truncate --size 1000 in/p/x || true; wc -c < in/p/x > out/x"
+    task = make_task("t", command, ["p/x"], wrapper=WITHOUT_OVERLAY, disk="10KB")
+    cluster.run("run", cluster.write_job([producer, task]), "--results", results)
+    assert read_tree(results) == {"t/x": "1000\n"}
+    assert {name: task["attempt_count"] for name, task in cluster.get_tasks(1).items()} == {"p": 1, "t": 2}
 
 
 def test_refusal_of_a_hard_link_uses_no_retry(start_cluster, results):

@@ -47,12 +47,12 @@ class InputLinkerTest : public StoreTest {
                        [this](const ObjectId& id) { damaged_ids_.push_back(id); }, [](const ObjectId&) {}}};
 };
 
-TEST_F(InputLinkerTest, SoleRunningUserKeepsChangedCopy) {
+TEST_F(InputLinkerTest, WriteOfAnotherProgramInvalidatesSoleRunningUser) {
   ASSERT_TRUE(link_copy(1, kRunning) && link_copy(2, kNotStarted) && link_copy(3, kFinished));
-  ASSERT_OK(write_file(get_input_path(1), "changed"));
+  ASSERT_OK(write_file(copy_->path, "changed"));
   EXPECT_FALSE(link_copy(4, kNotStarted));
   linker_.finish_attempt(links_[1]);
-  EXPECT_EQ(invalidated_, Sandboxes{2});
+  EXPECT_EQ(invalidated_, (Sandboxes{1, 2}));
   EXPECT_TRUE(copy_->is_damaged);
   EXPECT_TRUE(read_replica(id_) == bytes_);
 }
@@ -95,6 +95,16 @@ TEST_F(InputLinkerTest, ChangedModeInvalidatesUsersThatRunTogether) {
   fs::permissions(get_input_path(1), fs::perms::owner_all);
   linker_.finish_attempt(links_[2]);
   EXPECT_EQ(invalidated_, (Sandboxes{1, 2}));
+}
+
+TEST_F(InputLinkerTest, UnreadableModeOfReplicaInvalidatesUsersThatRunTogetherAndIsUndone) {
+  ASSERT_TRUE(link_replica(1, kRunning) && link_replica(2, kRunning));
+  fs::permissions(get_input_path(1), fs::perms::none);
+  linker_.finish_attempt(links_[2]);
+  linker_.finish_attempt(links_[1]);
+  EXPECT_EQ(invalidated_, (Sandboxes{1, 2}));
+  EXPECT_EQ(fs::status(get_replica_path(id_)).permissions(), fs::perms{kReplicaMode});
+  EXPECT_TRUE(damaged_ids_.empty());
 }
 
 TEST_F(InputLinkerTest, SoleRunningUserKeepsItsModeUntilItFinishes) {
