@@ -12,6 +12,7 @@ run again, and later readers get private copies. A sole author keeps its change 
 
 At first the repeated attempts demanded copies, so a tester's job that ran `chmod a-w` on an input of over half the disk failed for space. Such attempts now end with `OUTCOME_LINK_REFUSED`,
 which demands none, and the worker admits one reader of that replica at a time until a copy fits. Ignoring the write permission was rejected on paper: it would not help `chmod +x`.
+Waiting from the first change on, before it has ended any attempt, also held up readers for which a copy fitted.
 
 **Not fixed.** A change that its author undoes between two comparisons. The change time and `IN_ATTRIB` cannot show it, because each link and unlink of another attempt raises both.
 

@@ -267,11 +267,11 @@ void AttemptTable::handle_event(const InputCopyRequested& event) {
 }
 
 void AttemptTable::handle_event(const ReplicaAttributesChanged& event) {
-  const bool is_first_change = exclusive_inputs_.insert(event.id).second;
+  const bool is_exclusive = exclusive_inputs_.contains(event.id);
   for (auto& [sandbox, attempt] : attempts_) {
-    // The first condition limits the repetitions to one per task and one per replica.
-    attempt.has_input_conflict |=
-        (is_first_change || !attempt.assign->follows_failure()) && std::ranges::count(attempt.inputs, event.id) > 0;
+    // This limits the repetitions to one per task and one per replica.
+    if (is_exclusive && attempt.assign->follows_failure()) continue;
+    if (std::ranges::count(attempt.inputs, event.id) > 0) attempt.changed_inputs.insert(event.id);
   }
 }
 

@@ -137,10 +137,11 @@ void AttemptTable::kill_attempt(Attempt& attempt, pb::Outcome outcome, std::stri
 void AttemptTable::finish_attempt(Attempt& attempt, pb::Outcome outcome, std::string message) {
   // After either outcome, the scheduler would demand space for a copy, which no disk may have.
   const bool has_failed_copy = outcome == pb::OUTCOME_DISK_FULL && attempt.phase == Phase::kPreparing;
-  if (attempt.has_input_conflict && (outcome == pb::OUTCOME_INPUT_WRITTEN || has_failed_copy)) {
+  if (!attempt.changed_inputs.empty() && (outcome == pb::OUTCOME_INPUT_WRITTEN || has_failed_copy)) {
     outcome = pb::OUTCOME_LINK_REFUSED;
     message = "a task has changed the mode, owner or time of a shared input";
     attempt.report.clear_peak_disk_bytes();
+    if (!attempt.is_forgotten) exclusive_inputs_.merge(attempt.changed_inputs);
   }
   attempt.phase = Phase::kFinished;
   queue_.erase(attempt.get_queue_key());

@@ -107,10 +107,10 @@ class AttemptTable {
     uint64_t required_bytes = 0;  // With a `disk` hint: the scheduler's reservation and the copies that it lacks.
     bool has_waited_for_disk = false;
     uint64_t sandbox_bytes = 0;
-    TimeUs grown_at_us = 0;            // When sandbox_bytes last grew.
-    uint64_t deleted_input_bytes = 0;  // Of inputs whose last link is in the sandbox.
-    std::set<ObjectId> copied_inputs;  // Those with a granted InputCopyRequested.
-    bool has_input_conflict = false;   // Its failure may be due to a ReplicaAttributesChanged, so it needs no copies.
+    TimeUs grown_at_us = 0;             // When sandbox_bytes last grew.
+    uint64_t deleted_input_bytes = 0;   // Of inputs whose last link is in the sandbox.
+    std::set<ObjectId> copied_inputs;   // Those with a granted InputCopyRequested.
+    std::set<ObjectId> changed_inputs;  // Those with a ReplicaAttributesChanged, which may explain its failure.
     uint64_t private_copy_bytes = 0;
     std::vector<uint64_t> shared_copy_ids;
     uint64_t output_bytes = 0;  // In stored_outputs.
@@ -182,7 +182,7 @@ class AttemptTable {
   std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
   std::map<uint64_t, SharedCopy> shared_copies_;
   uint64_t input_copy_bytes_ = 0;        // Of the granted copies, private and shared.
-  std::set<ObjectId> exclusive_inputs_;  // The replicas with a ReplicaAttributesChanged.
+  std::set<ObjectId> exclusive_inputs_;  // The replicas whose changed attributes have ended an attempt.
   uint32_t used_cpus_ = 0;
   uint64_t used_memory_bytes_ = 0;
   ResourceCounts used_resource_counts_;
