@@ -18,4 +18,5 @@ reads `in/files/*/reads` in a mixed cohort.
 
 **Cost:** A command that already finds both layouts needs an edit too, and the step is still recomputed. A move that comes with
 a change of every task of the step, such as a new reference, passes in the first resume of a directory of 0.6.0, and if the command has
-been submitted with both layouts.
+been submitted with both layouts. The first of these is open: `resume/moved_inputs_pass_first_resume_after_upgrade.py` in `tests/known_bugs` ends
+with exit code 0 and no result, as on 0.6.0. That release recorded no layout, and no earlier fingerprint matches in either layout.

@@ -66,17 +66,15 @@ absl::Status require_assumed_environment(bool expects_worker, ResumedJob* resume
   return absl::OkStatus();
 }
 
-// Makes the job fail unless the workers for its tasks have the environment of the latest result that `resumed` keeps.
+// Makes the job fail unless the workers for its tasks have the environment of the results that `resumed` keeps.
 absl::Status require_kept_environment(const Manifest& manifest, ResumedJob* resumed) {
-  const EnvironmentRecord* latest = nullptr;
-  for (const std::string& path : resumed->kept_results) {
-    const EnvironmentRecord& record = manifest.get_environment(manifest.results.at(path).job.token);
-    if (record.digests.is_known() && (latest == nullptr || record.index > latest->index)) latest = &record;
-  }
-  if (latest == nullptr) return absl::OkStatus();
-  HANDOFF_ASSIGN_OR_RETURN(
-      resumed->job.graph,
-      add_expected_environment(*resumed->job.graph, latest->digests.format_text(), format_choices(resumed->choices)));
+  std::set<uint64_t> tokens;
+  for (const std::string& path : resumed->kept_results) tokens.insert(manifest.results.at(path).job.token);
+  EnvironmentDigests environment;
+  for (const uint64_t token : tokens) environment.add_workers(manifest.get_environment(token).digests);
+  if (!environment.is_known()) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(resumed->job.graph, add_expected_environment(*resumed->job.graph, environment.format_text(),
+                                                                        format_choices(resumed->choices)));
   return absl::OkStatus();
 }
 
@@ -186,8 +184,11 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   HANDOFF_RETURN_IF_ERROR(require_assumed_environment(
       !arguments.is_dry_run && (resumed.remaining_task_count > 0 || environment.has_pool || has_rerun_option),
       &resumed));
-  // The worker that the plan has waited for may be one of another pool, which fits no task.
-  if (has_rerun_choice && environment.has_pool && options.environment.is_known() && !options.held_job &&
+  // The plan has compared with all workers, including those that fit no task. With --only, a kept task may never have
+  // run, so the values of its workers may be unrecorded.
+  const bool expects_worker = resumed.remaining_task_count > 0 || environment.has_pool;
+  const bool needs_check = job.complete_graph ? has_rerun_choice && environment.has_pool : expects_worker;
+  if (needs_check && arguments.local_worker_count == 0 && options.environment.is_known() && !options.held_job &&
       !arguments.is_dry_run)
     HANDOFF_RETURN_IF_ERROR(require_kept_environment(*manifest, &resumed));
   if (options.held_job && arguments.is_dry_run) {

@@ -26,12 +26,12 @@ def resume_locally(tmp_path, results):
     return run_job
 
 
-def start_worker(cluster, **variables):
+def start_worker(cluster, *options, **variables):
     cluster.launchers[f"worker-{len(cluster.workers)}"] = [
         "env",
         *(f"{name}={value}" for name, value in variables.items()),
     ]
-    return cluster.start_worker(cpus=1)
+    return cluster.start_worker(*options, cpus=1)
 
 
 def stop_worker(worker):
@@ -232,3 +232,75 @@ def test_result_that_a_kept_gate_skips_has_the_environment_of_that_gate(resume_l
     resume_locally(job, "--only=call", REF="wrong")
     resume_locally(job, "--only=call", "--rerun-env=REF", REF="right")
     assert read_tree(results) == {"call/o": "1\n"}
+
+
+def start_gpu_worker(cluster, **variables):
+    return start_worker(cluster, "--resource", "gpu=1", **variables)
+
+
+def make_two_pool_arguments(cluster, results, cpu_names, gpu_names):
+    keys = {"command": "echo $REF > out/o", "outputs": ["o"], "results": ["o"]}
+    tasks = [{"name": name} | keys for name in cpu_names]
+    tasks += [{"name": name, "resources": {"gpu": 1}} | keys for name in gpu_names]
+    tasks.sort(key=lambda task: task["name"])  # A new task must not move HANDOFF_TASK_INDEX of another.
+    return [cluster.write_job(tasks), "--results", results, "--resume"]
+
+
+@pytest.mark.parametrize("cpu_names", ["", "a"], ids=["gpu_job", "mixed_job"])
+@pytest.mark.parametrize("connected_workers", ["none", "cpu", "both", "cpu_before_restart"])
+def test_cpu_worker_does_not_hide_a_changed_variable_of_gpu_workers(
+    start_cluster, results, cpu_names, connected_workers
+):
+    cluster = start_cluster(worker_count=0)
+    worker = start_gpu_worker(cluster, REF="old")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, cpu_names, "b"))
+    stop_worker(worker)
+    if connected_workers != "none":
+        start_worker(cluster, REF="old")
+    if connected_workers == "both":
+        start_gpu_worker(cluster, REF="new")
+    arguments = make_two_pool_arguments(cluster, results, cpu_names, "bc")
+    cluster.run("submit", *arguments)
+    if connected_workers == "none":
+        start_worker(cluster, REF="old")
+    if connected_workers == "cpu_before_restart":
+        cluster.kill_scheduler()
+        cluster.start_scheduler()
+    if connected_workers != "both":
+        start_gpu_worker(cluster, REF="new")
+    assert "other values of REF" in cluster.run("collect", 2, "--results", results, exit_code=1).stderr
+    assert cluster.get_status(2)["attempt_count"] == 0
+    cluster.run("run", *arguments, "--ignore-env=REF")
+    assert read_tree(results)["c/o"] == "new\n"
+
+
+@pytest.mark.parametrize("hold_duration", ["0s", "1h"])
+def test_changed_variable_of_a_later_gpu_worker_ends_a_job_with_running_tasks(start_cluster, results, hold_duration):
+    cluster = start_cluster(worker_count=0)
+    job = f"""
+    hold_on_failure = "{hold_duration}"
+    tasks.t = {{ for = "n", outputs = "o", results = "o", resources.gpu = 1, command = "echo $REF > out/o" }}
+    tasks.cpu = {{ for = "n", outputs = "o", results = "o", command = "[ $n = 0 ] || sleep 1000; touch out/o" }}
+    axes.n = """
+    worker = start_gpu_worker(cluster, REF="old")
+    cluster.run("run", cluster.write_job(job + "1"), "--results", results)
+    stop_worker(worker)
+    start_worker(cluster, REF="old")
+    cluster.wait_for_task(cluster.submit(job + "2", "--results", results, "--resume"), "cpu/1", "running")
+    start_gpu_worker(cluster, REF="new")
+    assert "other values of REF" in cluster.run("collect", 2, "--results", results, exit_code=1).stderr
+    assert read_tree(results) == {"cpu/0/o": "", "t/0/o": "old\n"}
+    cluster.run("run", "--array", 2, "--", "true")
+
+
+def test_unchanged_workers_with_different_variables_may_join_a_resume(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster, REF="old")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "a", ""))
+    cluster.run("submit", *make_two_pool_arguments(cluster, results, "ab", "c"))
+    start_gpu_worker(cluster, REF="old", CUDA="1")
+    cluster.run("collect", 2, "--results", results)
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "abd", "ce"))
+    start_gpu_worker(cluster, REF="old", CUDA="1", SITE_NODE="b")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "abd", "cef"))
+    assert read_tree(results) == {f"{name}/o": "old\n" for name in "abcdef"}

@@ -14,11 +14,31 @@
 namespace handoff {
 namespace {
 
-// Returns whether `environment` is the one that `job` expects, and otherwise fails the job.
-bool check_environment(State& state, Job& job, const EnvironmentDigests& environment) {
+using WorkerList = std::vector<const WorkerEntry*>;
+
+// Returns the variables that `job` does not ignore, and that have an expected value that `environment` lacks.
+std::set<std::string> list_changes(const Job& job, const EnvironmentDigests& environment) {
   const GraphData& data = job.graph->get_data();
   std::set<std::string> names = EnvironmentDigests::parse_text(data.expected_environment).list_changes(environment);
   erase_ignored_variables(parse_choices(data.variable_choices), &names);
+  return names;
+}
+
+// Like list_changes, but only those with a value that is neither expected nor in `accepted_text`, because the workers
+// of one pool lack the values of the others.
+std::set<std::string> list_replaced_variables(const Job& job, EnvironmentDigests environment,
+                                              std::string_view accepted_text) {
+  std::set<std::string> names = list_changes(job, environment);
+  EnvironmentDigests accepted = EnvironmentDigests::parse_text(job.graph->get_data().expected_environment);
+  accepted.add_workers(EnvironmentDigests::parse_text(accepted_text));
+  environment.add_workers(accepted);
+  const std::set<std::string> unexpected_names = environment.list_changes(accepted);
+  std::erase_if(names, [&](const std::string& name) { return !unexpected_names.contains(name); });
+  return names;
+}
+
+// Returns whether the changed variables `names` are empty, and otherwise fails `job`.
+bool check_unchanged(State& state, Job& job, const std::set<std::string>& names) {
   if (names.empty()) return true;
   add_job_error(state, job,
                 fmt::format("the kept results were made with other values of {0} than the workers for its tasks have. "
@@ -27,6 +47,26 @@ bool check_environment(State& state, Job& job, const EnvironmentDigests& environ
                             fmt::join(names, ",")));
   fail_job(state, job);
   return false;
+}
+
+// Records the environment of `workers` as that of `job`. If one of them confirms it alone, the others are left out:
+// they may run no task, and a later resume would require their values.
+void record_confirmation(State& state, Job& job, const WorkerList& workers) {
+  for (const WorkerEntry* worker : workers) {
+    if (list_changes(job, EnvironmentDigests::parse_text(worker->environment)).empty())
+      return record_environment(state, job, *worker);
+  }
+  for (const WorkerEntry* worker : workers) record_environment(state, job, *worker);
+}
+
+// Returns whether `task` fits a connected worker, and only such ones as also fit `kept_demand`.
+bool needs_same_workers(const State& state, const Job& job, TaskIndex task, const Demand& kept_demand) {
+  const auto has_worker = [&](bool fits_kept_demand) {
+    return !list_distinct_environments(state, [&](const WorkerEntry& worker) {
+              return worker.can_fit(job.get_demand(task)) && worker.can_fit(kept_demand) == fits_kept_demand;
+            }).empty();
+  };
+  return has_worker(true) && !has_worker(false);
 }
 
 }  // namespace
@@ -52,8 +92,20 @@ bool can_fit_any_task(const WorkerEntry& worker, const Job& job, std::span<const
 }
 
 void ExpectedEnvironments::add_job(const Job& job) {
-  if (!job.graph->get_data().expected_environment.empty())
-    unchecked_jobs_.try_emplace(job.get_id(), UncheckedJob{list_representative_tasks(job)});
+  if (job.graph->get_data().expected_environment.empty()) return;
+  UncheckedJob unchecked{.tasks = list_representative_tasks(job), .recorded_environment = job.journaled.environment};
+  // A step that has started before a restart has had its check. The first worker to reconnect must not decide again.
+  absl::flat_hash_set<const TaskSettings*> started_settings;
+  for (TaskIndex task = 0; task < job.graph->get_task_count(); ++task) {
+    if (job.get_row(task).state == TaskState::kAssigned || job.get_row(task).has_committed())
+      started_settings.insert(&job.graph->get_settings(task));
+  }
+  for (const TaskIndex task : unchecked.tasks) {
+    const TaskSettings& settings = job.graph->get_settings(task);
+    if (settings.is_kept) unchecked.kept_tasks.push_back(task);
+    if (!settings.is_kept && !started_settings.contains(&settings)) unchecked.unstarted_tasks.push_back(task);
+  }
+  unchecked_jobs_.try_emplace(job.get_id(), std::move(unchecked));
 }
 
 void ExpectedEnvironments::set_accepts_any_worker(JobId id, bool accepts_any_worker) {
@@ -61,23 +113,51 @@ void ExpectedEnvironments::set_accepts_any_worker(JobId id, bool accepts_any_wor
     entry->second.accepts_any_worker = accepts_any_worker;
 }
 
-void ExpectedEnvironments::check_jobs(State& state) {
-  absl::erase_if(unchecked_jobs_, [&](const auto& entry) {
-    const JobId id = entry.first;
-    Job* job = state.find_live_job(id);
-    if (job == nullptr || job->is_held()) return true;
-    const std::vector<const WorkerEntry*> workers = list_distinct_environments(state, [&](const WorkerEntry& worker) {
-      return entry.second.accepts_any_worker || can_fit_any_task(worker, *job, entry.second.tasks);
-    });
-    EnvironmentDigests environment = EnvironmentDigests::parse_text(job->journaled.environment);
-    const bool has_record = environment.is_known();  // From a takeover, or from before a restart.
-    if (!has_record) environment = merge_environments(workers);
-    if (!environment.is_known()) return false;
-    if (check_environment(state, *job, environment) && !has_record) {
-      for (const WorkerEntry* worker : workers) record_environment(state, *job, *worker);
-    }
-    state.worklists.changed_jobs.insert(id);
+void ExpectedEnvironments::confirm_job(State& state, Job& job, UncheckedJob& unchecked) {
+  const WorkerList workers = list_distinct_environments(state, [&](const WorkerEntry& worker) {
+    return unchecked.accepts_any_worker || can_fit_any_task(worker, job, unchecked.tasks);
+  });
+  EnvironmentDigests environment = EnvironmentDigests::parse_text(job.journaled.environment);
+  const bool has_record = environment.is_known();  // From a takeover, or from before a restart.
+  if (!has_record) environment = merge_environments(workers);
+  if (!environment.is_known()) return;
+  unchecked.is_confirmed = true;
+  state.worklists.changed_jobs.insert(job.get_id());
+  if (check_unchanged(state, job, list_changes(job, environment)) && !has_record)
+    record_confirmation(state, job, workers);
+}
+
+void ExpectedEnvironments::check_kept_tasks(State& state, Job& job, UncheckedJob& unchecked) {
+  std::set<std::string> changed_names;
+  std::erase_if(unchecked.kept_tasks, [&](TaskIndex kept_task) {
+    const Demand demand = job.get_demand(kept_task);
+    const WorkerList workers =
+        list_distinct_environments(state, [&](const WorkerEntry& worker) { return worker.can_fit(demand); });
+    if (workers.empty()) return false;
+    std::set<std::string> names =
+        list_replaced_variables(job, merge_environments(workers), unchecked.recorded_environment);
+    // A kept task that --only has left out may never have run, so workers that the job does not need cannot fail it.
+    const auto needs_workers = [&](TaskIndex task) { return needs_same_workers(state, job, task, demand); };
+    if (!names.empty() && std::ranges::any_of(unchecked.unstarted_tasks, needs_workers)) changed_names.merge(names);
     return true;
+  });
+  if (!changed_names.empty()) state.worklists.changed_jobs.insert(job.get_id());
+  check_unchanged(state, job, changed_names);
+}
+
+void ExpectedEnvironments::check_jobs(State& state) {
+  absl::erase_if(unchecked_jobs_, [&](auto& entry) {
+    UncheckedJob& unchecked = entry.second;
+    Job* job = nullptr;
+    const auto find_running_job = [&] {
+      return (job = state.find_live_job(entry.first)) != nullptr && !job->is_held();
+    };
+    if (find_running_job() && !unchecked.is_confirmed) confirm_job(state, *job, unchecked);
+    if (!find_running_job()) return true;
+    if (!unchecked.is_confirmed) return false;
+    if (unchecked.unstarted_tasks.empty()) return true;
+    check_kept_tasks(state, *job, unchecked);
+    return unchecked.kept_tasks.empty();
   });
 }
 

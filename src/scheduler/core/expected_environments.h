@@ -1,4 +1,4 @@
-// Compares the environment that a resume has assumed, for lack of a worker, with that of the first workers.
+// Compares the environment of the results that a resume keeps with that of the first workers that fit their tasks.
 #pragma once
 
 #include "scheduler/core/state.h"
@@ -31,9 +31,18 @@ class ExpectedEnvironments {
 
  private:
   struct UncheckedJob {
-    std::vector<TaskIndex> tasks;  // From list_representative_tasks.
+    std::vector<TaskIndex> tasks;                 // From list_representative_tasks.
+    std::vector<TaskIndex> kept_tasks = {};       // Those of `tasks` that are kept, and that no worker has fit yet.
+    std::vector<TaskIndex> unstarted_tasks = {};  // Those of `tasks` whose steps had yet to run at add_job.
+    std::string recorded_environment;             // At add_job. Its workers have been accepted before a restart.
     bool accepts_any_worker = false;
+    bool is_confirmed = false;
   };
+
+  // Confirms or fails `job` if a worker fits any of its tasks.
+  static void confirm_job(State& state, Job& job, UncheckedJob& unchecked);
+  // Fails `job` if the first workers that fit a kept task have an unexpected value, and a remaining task needs them.
+  static void check_kept_tasks(State& state, Job& job, UncheckedJob& unchecked);
 
   absl::btree_map<JobId, UncheckedJob> unchecked_jobs_;
 };
