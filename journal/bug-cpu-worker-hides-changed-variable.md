@@ -27,3 +27,6 @@ so its first real task may need `--ignore-env` once.
 - `pools/cpu_worker_keeps_stale_gpu_results.py`: With no remaining task for the changed workers, the stale results stay, as in 0.6.0.
   From reading, a takeover and `--only` with connected workers are not checked either.
 - `pools/cpu_worker_fails_rerun_env_of_gpu_job.py`: `--rerun-env` fails instead of recomputing. 0.6.0 mixed both values.
+- `pools/first_pool_fails_unchanged_job_of_two_pools.py`: On idle pools, the first worker must have the other pool's values too, so an unchanged
+  job fails until `--ignore-env` names the variable. 0.6.0 compared at the end, and passed. Accepting a subset of the values would miss a variable
+  that one pool no longer sets. A safe fix needs a record of which steps each environment has run.
