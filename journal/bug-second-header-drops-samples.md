@@ -6,7 +6,7 @@
 - **Cause:** The reading with the first header was invalid, so the only valid one won. It took each earlier row for a title,
   because none had a cell for every column of the second header.
 - **Fix:** A row that names a known column and has a row of its own below it is no title. Such a sheet is refused at the
-  second header.
+  second header. A second tester showed that the first header may also start with `# `.
 - **Tests:** `SheetReadingTest.SecondHeaderDoesNotTurnEarlierRowsIntoTitles`.
 - **Cost:** A title of several rows is refused if one of them, other than the last, has a cell that equals a column's name.
   The message says to start those rows with `# `.

@@ -40,7 +40,7 @@ struct Layout {
   char separator = kSheetSeparators[0];
   size_t header_index = 0;
   uint32_t header_line = 0;
-  // Of the next row that is not marked as a title. Unset for a label or a comment; "#sample" can be a header.
+  // Of the next row that is not marked as a title. Unset if this row is a label or a plain comment.
   uint32_t first_data_line = UINT32_MAX;
   // Orders the layouts for the choice of an error message, and never decides between valid ones.
   std::tuple<size_t, bool, size_t> plausibility;
@@ -58,8 +58,10 @@ std::vector<Layout> list_layouts(std::string_view text, const std::set<std::stri
       // A header without any separator is that of a CSV file with one column.
       if (name_count < min_name_count || (row.cells.size() == 1 && separator != kSheetSeparators[0])) continue;
       const auto data_row = std::ranges::find_if_not(rows.begin() + index + 1, rows.end(), is_marked_as_title);
-      const bool has_data =
-          data_row != rows.end() && !get_first_text(row).ends_with(':') && !get_first_text(row).starts_with("# ");
+      // A comment is a header too if the next row has cells for it.
+      const bool has_data = data_row != rows.end() && !get_first_text(row).ends_with(':') &&
+                            (!get_first_text(row).starts_with("# ") ||
+                             count_filled_cells(*data_row) >= std::min<size_t>(count_filled_cells(row), 2));
       layouts.push_back({separator,
                          index,
                          row.line,

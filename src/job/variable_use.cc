@@ -104,7 +104,7 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
   if (words.size() >= 2 && words[0] == "function") words.erase(words.begin(), words.begin() + 2);
   std::erase_if(words, [](const std::string& word) {
     return word.find('=') != word.npos || is_one_of(word, {"do", "then", "else", "if", "elif", "while", "until", "!",
-                                                           "{", "time", "builtin", "command", "env"});
+                                                           "{", "time", "builtin", "command"});
   });
 
   // An assigned value without quotes or parentheses ends at a blank.
@@ -118,7 +118,9 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
   const auto select_kind = [](bool is_assignment, AssignmentKind kind = AssignmentKind::kForScope) {
     return is_assignment ? kind : AssignmentKind::kNone;
   };
-  if (words.empty()) return select_kind(after.starts_with('=') && !reads_own_value, AssignmentKind::kLeading);
+  const auto is_env = [](const std::string& word) { return word == "env" || word.ends_with("/env"); };
+  if (words.empty() || (after.starts_with('=') && std::ranges::any_of(words, is_env)))
+    return select_kind(after.starts_with('=') && !reads_own_value, AssignmentKind::kLeading);
   if (is_one_of(words[0], {"for", "select"})) return select_kind(words.size() == 1 && !reads_own_value);
   if (after.starts_with('=')) {
     if (words.back() == "-v") return select_kind(!reads_own_value, AssignmentKind::kForCommand);

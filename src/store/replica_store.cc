@@ -163,6 +163,8 @@ absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
     HANDOFF_RETURN_IF_ERROR(reclaim_job(*job, state.replicas));
     state.jobs.push_back(*job);
   }
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, entry] : quarantined_entries_) state.unreadable_replicas.push_back(id);
   return state;
 }
 

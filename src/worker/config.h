@@ -48,7 +48,8 @@ struct Config {
 struct DirectoryState {
   Identity identity;
   std::vector<StoredReplica> replicas;
-  std::vector<JobId> jobs;  // The directories under jobs/.
+  std::vector<JobId> jobs;                    // The directories under jobs/.
+  std::vector<ObjectId> unreadable_replicas;  // Not in `replicas`. The host keeps their files.
 };
 
 }  // namespace handoff::worker

@@ -38,6 +38,8 @@ class ReplicaTable {
   // Removes the replicas that have no owner and are in neither set, and reports those of `kept_ids` that are absent.
   void keep_only(const std::set<ObjectId>& kept_ids, const std::set<ObjectId>& download_ids);
   void report_loss(const ObjectId& id, bool is_unreadable = false);
+  // Has each session report it.
+  void add_unreadable_replica(const ObjectId& id) { unreadable_ids_.insert(id); }
   // Registers a replica of ReplicasRecovered. Returns false if its id is in use.
   bool restore_replica(const StoredReplica& replica);
 

@@ -26,6 +26,7 @@ Worker::Worker(Config config, const DirectoryState& directory, TimeUs now_us)
     use_job(id.job);
     replicas_.add_replica(id, content, 0);
   }
+  for (const ObjectId& id : directory.unreadable_replicas) replicas_.add_unreadable_replica(id);
 }
 
 void Worker::advance_time(TimeUs now_us) {

@@ -127,7 +127,8 @@ void restore_absences(State& state) {
 void expire_absences(State& state) {
   const TimeUs elapsed_us = state.was_paused() || !state.hears_workers() ? 0 : state.now - state.last_tick_at;
   state.wait_clock_us += elapsed_us;
-  absl::erase_if(state.unreadable_replicas, [&](const auto& entry) { return entry.second <= state.wait_clock_us; });
+  absl::erase_if(state.unreadable_replicas,
+                 [&](const auto& entry) { return entry.second.awaited_until <= state.wait_clock_us; });
   for (Departure& departure : state.departures | std::views::values) departure.remaining_us -= elapsed_us;
   absl::erase_if(state.departures, [&](const auto& entry) {
     const WorkerEntry& worker = state.get_worker(entry.first);
@@ -218,8 +219,9 @@ TimeUs get_remaining_absence(const State& state, const Job& job, Key key) {
   if (missing_since == state.missing_since.end()) return 0;
   const bool is_saved = job.get_row(job.graph->get_producer(get_index(key))).has_committed();
   const auto unreadable = state.unreadable_replicas.find(key);
-  TimeUs remaining_us =
-      is_saved && unreadable != state.unreadable_replicas.end() ? unreadable->second - state.wait_clock_us : 0;
+  TimeUs remaining_us = is_saved && unreadable != state.unreadable_replicas.end()
+                            ? unreadable->second.awaited_until - state.wait_clock_us
+                            : 0;
   for (const auto& [index, departure] : state.departures) {
     const WorkerEntry& worker = state.get_worker(index);
     if (is_absent(worker) ? may_have_job_replicas(worker, job) && missing_since->second >= departure.inventory_at

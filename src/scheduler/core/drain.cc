@@ -57,6 +57,15 @@ bool has_storage_work(const State& state, const WorkerEntry& worker) {
   return !worker.storage.orders.empty() || has_untried_store_deletes(state);
 }
 
+// Whether the worker's departure would delete a file that it cannot read at present, and that has no other copy.
+bool has_unreadable_last_copy(const State& state, const WorkerEntry& worker) {
+  return std::ranges::any_of(state.unreadable_replicas, [&](const auto& entry) {
+    const Job* job = state.find_live_job(get_job_id(entry.first));
+    const ObjectIndex object = get_index(entry.first);
+    return entry.second.worker == worker.index && job != nullptr && !job->has_copy(object) && is_retained(*job, object);
+  });
+}
+
 // A drain may end at its timeout, so the copies are made in the order of their worth. The events of a transfer
 // continue the work, and a later call only finds what those have missed.
 void queue_replicas(State& state, WorkerEntry& worker) {
@@ -110,7 +119,7 @@ void check_drain(State& state, WorkerEntry& worker) {
     if (worker.drain_deadline != 0 && state.now >= worker.drain_deadline) revoke_attempt(state, worker, key);
   }
   if (!worker.attempts.empty() || state.may_have_unprocessed_loss() || state.stall.is_last_resort ||
-      has_storage_work(state, worker))
+      has_storage_work(state, worker) || has_unreadable_last_copy(state, worker))
     return;
   // A replica that is being read cannot go, so the others need no look yet.
   if (worker.outgoing.transfer_count > 0) return;
@@ -129,7 +138,7 @@ void check_drain(State& state, WorkerEntry& worker) {
 // A worker past its --idle-timeout stays active while its replicas are copied, so it can still take those of a peer.
 void check_idle_worker(State& state, WorkerEntry& worker) {
   if (!worker.attempts.empty() || worker.incoming.transfer_count > 0 || state.stall.is_last_resort ||
-      state.may_have_unprocessed_loss() || has_storage_work(state, worker))
+      state.may_have_unprocessed_loss() || has_storage_work(state, worker) || has_unreadable_last_copy(state, worker))
     return;
   bool can_leave = true;
   for (const Key key : worker.list_replicas()) {

@@ -498,7 +498,7 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
       owner != nullptr && message.is_unreadable() && may_be_irreplaceable(*owner, id.object)) {
     const Key key = owner->get_key(id.object);
     if (is_listed || !state.unreadable_replicas.contains(key))
-      state.unreadable_replicas[key] = state.wait_clock_us + get_absence_timeout(state.options);
+      state.unreadable_replicas[key] = {state.wait_clock_us + get_absence_timeout(state.options), worker.index};
   }
   if (!is_listed) return;
   Job& job = *state.find_live_job(id.job);

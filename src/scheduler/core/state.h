@@ -84,6 +84,12 @@ struct Departure {
       irreplaceable_keys;  // Of its replicas with may_be_irreplaceable, sorted. Complete unless `inventory_at` is 0.
 };
 
+// A file that its worker keeps, and that may be the last copy of an irreplaceable object.
+struct UnreadableReplica {
+  TimeUs awaited_until = 0;  // On State::wait_clock_us.
+  WorkerIndex worker = kNone;
+};
+
 // A worker has yet to answer a CheckEnvironment.
 struct AwaitedEnvironment {
   uint64_t session_epoch = 0;  // The message is lost with that session.
@@ -143,7 +149,7 @@ struct State {
   // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
   absl::btree_set<WorkerIndex> unreported_workers;
   absl::btree_map<WorkerIndex, Departure> departures;
-  absl::btree_map<Key, TimeUs> unreadable_replicas;  // Their holders are awaited until then, on `wait_clock_us`.
+  absl::btree_map<Key, UnreadableReplica> unreadable_replicas;
   absl::btree_map<WorkerIndex, TimeUs> cleanup_start_times;  // The first heartbeats after a Welcome, until Ready.
   absl::btree_set<WorkerIndex> fenced_workers;               // Refused until their leases have expired.
   uint64_t activity_count = 0;  // Attempts, downloads with a source, promotions, and writes to storage.

@@ -78,7 +78,7 @@ TEST_F(SheetReadingTest, NamesTheLineThatPreventsOneReading) {
 }
 
 TEST_F(SheetReadingTest, SecondHeaderDoesNotTurnEarlierRowsIntoTitles) {
-  for (const char* first_header : {"sample,fastq", "#sample,fastq", "Sample,FASTQ"}) {
+  for (const char* first_header : {"sample,fastq", "#sample,fastq", "# sample,fastq", "Sample,FASTQ"}) {
     for (const char* second_table :
          {"sample,fastq,sex\nC,c.fq,F\n", "sample;fastq\nC;c.fq\n", "sample\tfastq\nC\tc.fq\n",
           "sex,sample,fastq\nF,C,c.fq\n", "sample,date,note\nB,2026-03-01,resequenced\n"}) {

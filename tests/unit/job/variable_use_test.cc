@@ -54,7 +54,8 @@ TEST(VariableUseTest, LookupWithoutDollarSignIsUse) {
   for (const std::string script :
        {R"(python3 -c 'table["lane"] = os.environ["sample"]')", "grep -v lane", "cat conda-env.lane",
         "export lane=1; printenv lane", "lane=1 perl -e 'print $ENV{lane}'", R"x(lane=1 python3 -c "getenv('lane')")x",
-        "lane=1; echo $((lane + 1))", "pytest -v lane", "let lane=7; echo $((lane * 2))",
+        "lane=1; echo $((lane + 1))", "pytest -v lane", "/usr/bin/env lane=7 printenv lane",
+        "timeout 9 env -u TZ lane=7 printenv lane", "let lane=7; echo $((lane * 2))",
         "env lane=1 perl -e 'print $ENV{lane}'", "echo $((1 + 1)) lane", "echo $(( $(grep -c lane f) + 1 ))"}) {
     EXPECT_EQ(find_use(script), VariableUse::kNone) << script;
   }

@@ -268,6 +268,24 @@ TEST_F(LastCopyTest, UnreadableReplicaIsAwaited) {
   EXPECT_EQ(get_status().state(), "failed");
 }
 
+TEST_F(LastCopyTest, DrainWaitsForAnUnreadableLastCopy) {
+  bool has_shutdown = false;
+  on_message_ = [&](uint64_t, const pb::SchedulerMessage& message) { has_shutdown |= message.has_shutdown(); };
+  connect_worker(1);
+  start_job(kNeverJob);
+  finish_task(0, {100});
+  add_worker(2);
+  pb::WorkerMessage message;
+  to_proto(ObjectId{1, 0, 1}, message.mutable_replica_lost()->mutable_id());
+  message.mutable_replica_lost()->set_is_unreadable(true);
+  send_message(1, message);
+  start_drain(1);
+  advance_time(5 * kMissingTimeoutUs);
+  EXPECT_FALSE(has_shutdown);
+  advance_time(kAbsenceTimeoutUs);
+  EXPECT_TRUE(has_shutdown);
+}
+
 TEST_F(LastCopyTest, RejectedRerunWaitsForTheCrashedHolder) {
   start_publish_job();
   exit_worker(1);
