@@ -228,6 +228,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-copied-results-directory](bug-copied-results-directory.md) | A copy of a results directory took the job's results |
 | [bug-copies-on-one-machine](bug-copies-on-one-machine.md) | Both copies of an input file ended on one machine |
 | [bug-copy-replaces-original-after-partition](bug-copy-replaces-original-after-partition.md) | After a partition of the scheduler, a copy of a worker's directory replaced the original |
+| [bug-cpu-worker-hides-changed-variable](bug-cpu-worker-hides-changed-variable.md) | A CPU worker with the earlier value hid a changed variable of the GPU workers |
 | [bug-crash-of-largest-disk-fails-job](bug-crash-of-largest-disk-fails-job.md) | A brief crash of the worker with the largest disk failed a job that needs that disk |
 | [bug-crashed-holder-awaited-in-vain](bug-crashed-holder-awaited-in-vain.md) | The wait for a crashed holder had no end in a local run or an empty pool |
 | [bug-damaged-follower-destroys-group](bug-damaged-follower-destroys-group.md) | One damaged follower made all three members delete a graph |
@@ -311,6 +312,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-import-with-same-time-keeps-stale-result](bug-import-with-same-time-keeps-stale-result.md) | A resume kept the results of an import that had other bytes |
 | [bug-incomplete-takeover-deletes-held-outputs](bug-incomplete-takeover-deletes-held-outputs.md) | An incomplete submit deleted the held outputs if the corrected job had no hold_on_failure |
 | [bug-inline-program-reads-ambiguous-column](bug-inline-program-reads-ambiguous-column.md) | A command read a column that its task did not get |
+| [bug-input-copy-takes-needed-space](bug-input-copy-takes-needed-space.md) | The copy of an input can take space that a task or a job needs |
 | [bug-input-copy-takes-space-of-hint](bug-input-copy-takes-space-of-hint.md) | A copy of an input took the space of a disk hint |
 | [bug-input-list-has-encoded-values](bug-input-list-has-encoded-values.md) | `HANDOFF_INPUTS` had encoded or hashed values for `[files]` |
 | [bug-irreplaceable-last-copy-deleted](bug-irreplaceable-last-copy-deleted.md) | Three deletes removed last copies that no rerun could replace |
@@ -347,6 +349,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-misspelled-excluded-value](bug-misspelled-excluded-value.md) | `status!=faild` only warned |
 | [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
 | [bug-mount-below-external-input](bug-mount-below-external-input.md) | A container could write to a mount below an external input |
+| [bug-moved-input-changes-result](bug-moved-input-changes-result.md) | A write through a moved input changed another task's result |
 | [bug-named-result-makes-resume-quadratic](bug-named-result-makes-resume-quadratic.md) | A resume took quadratic time if every task named a result |
 | [bug-never-output-has-one-copy](bug-never-output-has-one-copy.md) | On full disks, the fault of one worker destroys a `never` output |
 | [bug-never-task-overtakes-blocked-task](bug-never-task-overtakes-blocked-task.md) | A job that fits waited for ever after another job had held space |
@@ -553,6 +556,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-upload-saved-with-one-copy](bug-upload-saved-with-one-copy.md) | An upload counted as saved with one copy |
 | [bug-url-lacks-path-checks](bug-url-lacks-path-checks.md) | At a results URL, a result replaced other results, the user's files or an import |
 | [bug-url-receipts-grow-quadratically](bug-url-receipts-grow-quadratically.md) | The receipts at a results URL grow quadratically (open) |
+| [bug-valid-job-refused-by-new-checks](bug-valid-job-refused-by-new-checks.md) | Two new checks refuse jobs that 0.6.0 accepted |
 | [bug-validate-accepts-unreadable-import](bug-validate-accepts-unreadable-import.md) | `validate` accepted imports that could not be read |
 | [bug-vptr-check-needs-descriptors](bug-vptr-check-needs-descriptors.md) | UBSan reported a valid object in a process without descriptors |
 | [bug-wait-runs-while-nobody-can-return](bug-wait-runs-while-nobody-can-return.md) | Waits ended although no holder could have returned |
