@@ -54,7 +54,8 @@ class UrlDownloadTest : public testing::Test {
   void expect_replica() {
     EXPECT_TRUE(wait_for_event<DownloadVerified>().is_stored);
     EXPECT_EQ(get_value(read_file(store_.find_replica(kId)->path)), bytes_);
-    EXPECT_EQ(list_files().size(), 1);
+    const std::string name = std::filesystem::path(store_.find_replica(kId)->path).filename();
+    EXPECT_THAT(list_files(), testing::UnorderedElementsAre(name, name + ".unsynced"));
   }
   std::vector<std::string> list_files() const {
     return list_directory(store_.get_job_path(kId.job)).value_or(std::vector<std::string>());
