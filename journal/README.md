@@ -221,6 +221,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-concurrent-only-jobs-mix-runs](bug-concurrent-only-jobs-mix-runs.md) | Two live jobs with `--only` mixed runs of a random step |
 | [bug-concurrent-submits-share-url](bug-concurrent-submits-share-url.md) | Two submits for one results URL both made a job |
 | [bug-conditional-assignment-hides-column](bug-conditional-assignment-hides-column.md) | An assignment that may not run hid the use of a column |
+| [bug-confirmation-hides-changed-variable](bug-confirmation-hides-changed-variable.md) | The confirmation of a resume's environment hid a later change, and failed unchanged resumes |
 | [bug-conflicting-column-is-unset](bug-conflicting-column-is-unset.md) | A column with several values was silently unset |
 | [bug-container-has-other-mounts](bug-container-has-other-mounts.md) | A container had other files at its mount points than the job named |
 | [bug-container-hides-writers](bug-container-hides-writers.md) | A container hid a failed writer, or ended before it |
@@ -331,6 +332,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-library-logs-block](bug-library-logs-block.md) | libprotobuf's own log blocked the scheduler |
 | [bug-limits-without-privileges](bug-limits-without-privileges.md) | Two bugs that need privileges |
 | [bug-link-target-keeps-marker-file](bug-link-target-keeps-marker-file.md) | A link's target keeps its marker file (open) |
+| [bug-link-tree-has-endless-walk](bug-link-tree-has-endless-walk.md) | A walk that follows links never finishes the tree of constant paths |
 | [bug-local-cluster-access-file](bug-local-cluster-access-file.md) | `cluster start` and `cluster stop` trusted the access file too far |
 | [bug-local-cluster-launcher](bug-local-cluster-launcher.md) | `run --local` hung without its launcher, and an early signal left its directory |
 | [bug-log-directory-blocks-repair](bug-log-directory-blocks-repair.md) | A log in the results directory blocked the repair of any result |
@@ -526,6 +528,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-thread-limit-blocks-reconnect](bug-thread-limit-blocks-reconnect.md) | A worker at its thread limit could not reconnect |
 | [bug-throttled-transfer-restarts](bug-throttled-transfer-restarts.md) | A throttled import or export restarts without end (open) |
 | [bug-torn-tail-on-full-disk](bug-torn-tail-on-full-disk.md) | A torn write that had filled the disk kept the scheduler from starting |
+| [bug-touch-of-large-input-fails-job](bug-touch-of-large-input-fails-job.md) | `touch` on an input without room for a copy fails the job |
 | [bug-two-summary-rows](bug-two-summary-rows.md) | Two summary rows became samples |
 | [bug-two-zones-on-one-machine](bug-two-zones-on-one-machine.md) | Two copies on one machine counted as two zones |
 | [bug-uncollected-result-blocks-admission](bug-uncollected-result-blocks-admission.md) | An uncollected result of two bytes blocked a job that fits |

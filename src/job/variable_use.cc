@@ -119,8 +119,9 @@ AssignmentKind classify_assignment(std::string_view before, std::string_view nam
     return is_assignment ? kind : AssignmentKind::kNone;
   };
   const auto is_env = [](const std::string& word) { return word == "env" || word.ends_with("/env"); };
-  if (words.empty() || (after.starts_with('=') && std::ranges::any_of(words, is_env)))
-    return select_kind(after.starts_with('=') && !reads_own_value, AssignmentKind::kLeading);
+  if (after.starts_with('=') && std::ranges::any_of(words, is_env))
+    return select_kind(!reads_own_value, AssignmentKind::kForCommand);
+  if (words.empty()) return select_kind(after.starts_with('=') && !reads_own_value, AssignmentKind::kLeading);
   if (is_one_of(words[0], {"for", "select"})) return select_kind(words.size() == 1 && !reads_own_value);
   if (after.starts_with('=')) {
     if (words.back() == "-v") return select_kind(!reads_own_value, AssignmentKind::kForCommand);

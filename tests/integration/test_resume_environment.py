@@ -1,9 +1,11 @@
 """`--resume` after a change of the variables that tasks inherit from their workers."""
 
+import json
 import os
+import signal
 
 import pytest
-from harness import TIMEOUT_SECONDS, read_tree, run_handoff, wait_until
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
 
 JOB = """
 axes.sample = SAMPLE_COUNT
@@ -304,3 +306,45 @@ def test_unchanged_workers_with_different_variables_may_join_a_resume(start_clus
     start_gpu_worker(cluster, REF="old", CUDA="1", SITE_NODE="b")
     cluster.run("run", *make_two_pool_arguments(cluster, results, "abd", "cef"))
     assert read_tree(results) == {f"{name}/o": "old\n" for name in "abcdef"}
+
+
+def test_confirming_worker_that_runs_no_task_is_not_recorded(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster, REF="cpu")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "a", ""))
+    worker = start_gpu_worker(cluster, REF="old")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "a", "b"))
+    stop_worker(worker)
+    start_gpu_worker(cluster, REF="new")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "a", "bc"), "--rerun-env=REF")
+    assert read_tree(results) == {"a/o": "cpu\n", "b/o": "new\n", "c/o": "new\n"}
+
+
+def test_worker_of_kept_results_need_not_fit_a_task_any_more(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster, REF="small")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "a", ""))
+    start_gpu_worker(cluster, REF="large")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "a", "b"))
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "", "abc"))
+    assert read_tree(results) == {"a/o": "small\n", "b/o": "large\n", "c/o": "large\n"}
+
+
+def test_first_worker_after_a_restart_does_not_confirm_a_started_resume_again(start_cluster, results, tmp_path):
+    cluster = start_cluster(worker_count=0)
+    start_worker(cluster, REF="small")
+    cluster.run("run", *make_two_pool_arguments(cluster, results, "a", ""))
+    worker = start_gpu_worker(cluster, REF="large")
+    job_file, *options = make_two_pool_arguments(cluster, results, "a", "b")
+    cluster.run("run", job_file, *options)
+    task = {"name": "c", "command": make_wait_command(tmp_path / "gate"), "resources": {"gpu": 1}}
+    job_file.write_text(f"""{{"external":{{}}}}\n{job_file.read_text().rstrip()}\n{json.dumps(task)}\n""")
+    cluster.run("submit", job_file, *options)
+    cluster.wait_for_task(3, "c", "running")
+    worker.process.send_signal(signal.SIGSTOP)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    wait_until(lambda: any(row["state"] == "active" for row in cluster.get_json("workers")), "the CPU worker is back")
+    worker.process.send_signal(signal.SIGCONT)
+    (tmp_path / "gate").touch()
+    cluster.run("wait", 3)

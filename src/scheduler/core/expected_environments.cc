@@ -72,8 +72,8 @@ bool needs_same_workers(const State& state, const Job& job, TaskIndex task, cons
 }  // namespace
 
 bool awaits_environment(const Job& job) {
-  return !job.graph->get_data().expected_environment.empty() && job.journaled.environment.empty() && !job.is_held() &&
-         job.totals.submit_error().empty();
+  return !job.graph->get_data().expected_environment.empty() && job.journaled.environment.empty() &&
+         !job.has_confirmed_environment && !job.is_held() && job.totals.submit_error().empty();
 }
 
 std::vector<TaskIndex> list_representative_tasks(const Job& job) {
@@ -99,6 +99,8 @@ void ExpectedEnvironments::add_job(const Job& job) {
   for (TaskIndex task = 0; task < job.graph->get_task_count(); ++task) {
     if (job.get_row(task).state == TaskState::kAssigned || job.get_row(task).has_committed())
       started_settings.insert(&job.graph->get_settings(task));
+    unchecked.has_started_command |=
+        job.get_row(task).attempt_count > 0 && !job.is_upload(task) && !job.graph->get_settings(task).is_import;
   }
   for (const TaskIndex task : unchecked.tasks) {
     const TaskSettings& settings = job.graph->get_settings(task);
@@ -119,11 +121,23 @@ void ExpectedEnvironments::confirm_job(State& state, Job& job, UncheckedJob& unc
   });
   EnvironmentDigests environment = EnvironmentDigests::parse_text(job.journaled.environment);
   const bool has_record = environment.is_known();  // From a takeover, or from before a restart.
+  if (!has_record && unchecked.has_started_command) {
+    job.has_confirmed_environment = true;
+    return;
+  }
   if (!has_record) environment = merge_environments(workers);
   if (!environment.is_known()) return;
-  unchecked.is_confirmed = true;
+  job.has_confirmed_environment = true;
   state.worklists.changed_jobs.insert(job.get_id());
-  if (check_unchanged(state, job, list_changes(job, environment)) && !has_record)
+  std::set<std::string> names = list_changes(job, environment);
+  if (!has_record) {
+    // A worker that has made kept results may fit no task any more. It excuses a missing value, but no new one.
+    const WorkerList all_workers = list_distinct_environments(state, [](const WorkerEntry&) { return true; });
+    names = list_changes(job, merge_environments(all_workers));
+    names.merge(list_replaced_variables(job, environment, ""));
+  }
+  // The commits of a job with remaining tasks record their own workers. Any other would hide a later change.
+  if (check_unchanged(state, job, names) && !has_record && unchecked.unstarted_tasks.empty())
     record_confirmation(state, job, workers);
 }
 
@@ -152,9 +166,9 @@ void ExpectedEnvironments::check_jobs(State& state) {
     const auto find_running_job = [&] {
       return (job = state.find_live_job(entry.first)) != nullptr && !job->is_held();
     };
-    if (find_running_job() && !unchecked.is_confirmed) confirm_job(state, *job, unchecked);
+    if (find_running_job() && !job->has_confirmed_environment) confirm_job(state, *job, unchecked);
     if (!find_running_job()) return true;
-    if (!unchecked.is_confirmed) return false;
+    if (!job->has_confirmed_environment) return false;
     if (unchecked.unstarted_tasks.empty()) return true;
     check_kept_tasks(state, *job, unchecked);
     return unchecked.kept_tasks.empty();

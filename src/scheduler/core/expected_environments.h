@@ -14,7 +14,7 @@ bool awaits_environment(const Job& job);
 std::vector<TaskIndex> list_representative_tasks(const Job& job);
 bool can_fit_any_task(const WorkerEntry& worker, const Job& job, std::span<const TaskIndex> tasks);
 
-// Nothing of it is journaled. The environment that a job has recorded shows that it was confirmed.
+// Nothing of it is journaled. The environment that a job has recorded, or an attempt, shows that it was confirmed.
 class ExpectedEnvironments {
  public:
   // To be called for each live job, after its submit and after a restart.
@@ -36,7 +36,7 @@ class ExpectedEnvironments {
     std::vector<TaskIndex> unstarted_tasks = {};  // Those of `tasks` whose steps had yet to run at add_job.
     std::string recorded_environment;             // At add_job. Its workers have been accepted before a restart.
     bool accepts_any_worker = false;
-    bool is_confirmed = false;
+    bool has_started_command = false;  // At add_job. It was confirmed before a restart, unless it has a record.
   };
 
   // Confirms or fails `job` if a worker fits any of its tasks.

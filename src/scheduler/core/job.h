@@ -218,9 +218,10 @@ struct Job {
   uint64_t activity_count = 0;      // Its part of State::activity_count.
   // By max_failed_tasks or a submit_error. No task is ready, and the job ends once its results are collected.
   bool is_stopped = false;
-  bool awaits_protection = false;  // No task with has_protected_output is ready. See update_protection_wait.
-  bool awaits_holders = false;     // After a takeover, no task is ready until they have reconnected.
-  bool defers_reruns = false;      // During the grace period, a worker may yet report the outputs that seem lost.
+  bool awaits_protection = false;          // No task with has_protected_output is ready. See update_protection_wait.
+  bool has_confirmed_environment = false;  // See expected_environments.h.
+  bool awaits_holders = false;             // After a takeover, no task is ready until they have reconnected.
+  bool defers_reruns = false;  // During the grace period, a worker may yet report the outputs that seem lost.
 
   JobId get_id() const { return journaled.id; }
   Key get_key(uint32_t index) const { return make_key(journaled.id, index); }

@@ -48,7 +48,7 @@ TEST(VariableUseTest, LookupWithoutDollarSignIsUse) {
         "python3 <<E\nos.environ.get( 'lane')\nE", "perl -e 'print $ENV{lane}'", R"(Rscript -e 'Sys.getenv("lane")')",
         "node -e 'process.env[`lane`]'", "jq -n env.lane", "printenv lane", "[[ -v lane ]]", "test ! -v lane",
         "echo $((2 * lane))", "lane=1 true; printenv lane", "env lane=1 true; printenv lane",
-        "env lane=1 echo $((lane))"}) {
+        "env LC_ALL=C tool lane=all\necho ${lane:-none}", "env lane=1 echo $((lane))"}) {
     EXPECT_EQ(find_use(script), VariableUse::kWithDefault) << script;
   }
   for (const std::string script :
