@@ -54,7 +54,11 @@ void History::update_workers(const Sample& sample) {
 pb::DashboardView History::build_view(size_t range_index, TimeUs now_us) const {
   pb::DashboardView view;
   if (sample_count_ == 0) return view;
-  for (const Metric& metric : latest_.metrics) (*view.mutable_metrics())[std::string(metric.name)] = metric.value;
+  for (const Metric& metric : latest_.metrics) {
+    pb::MetricView& entry = *view.add_metrics();
+    entry.set_name(std::string(metric.name));
+    entry.set_value(metric.value);
+  }
 
   *view.mutable_schedulers() = latest_.schedulers;
   view.set_member_index(latest_.member_index);

@@ -72,21 +72,9 @@ struct JsonVisitor {
     for (int index = 0; index < descriptor.field_count(); ++index) {
       const FieldDescriptor* field = descriptor.field(index);
       writer.Key(field->name().data(), field->name().size());
-      if (field->is_map()) {
-        write_map(*message, field);
-        continue;
-      }
       if (field->is_repeated()) writer.StartArray();
       for (const FieldValue& value : get_field_values(*message, field)) std::visit(*this, value);
       if (field->is_repeated()) writer.EndArray();
-    }
-    writer.EndObject();
-  }
-  void write_map(const Message& message, const FieldDescriptor* field) const {
-    writer.StartObject();
-    for (const FieldValue& entry : get_field_values(message, field)) {
-      for (const FieldDescriptor* part : {field->message_type()->map_key(), field->message_type()->map_value()})
-        std::visit(*this, get_value(*std::get<const Message*>(entry), part, 0));
     }
     writer.EndObject();
   }

@@ -7,7 +7,7 @@ const PROBE_TIMEOUT_MS = 2000;
 const dashboardUrls = new Map();
 
 // Only the leader runs a scheduler, and so only it has metrics.
-const hasScheduler = (view) => Object.keys(view.metrics).length > 0;
+const hasScheduler = (view) => view.metrics.length > 0;
 
 const isLoopbackHost = (hostname) => /^(127\.|\[::1\])/.test(hostname);
 

@@ -49,6 +49,7 @@ let visibleWorkerCount = PAGE_SIZE;
 
 const countWorkers = (...states) => view.workers.filter((worker) => states.includes(worker.status.state)).length;
 
+const findMetric = (name) => view.metrics.find((metric) => metric.name === name)?.value;
 const getAgeSeconds = () => (Date.now() - sampleTimeMs) / 1000;
 const isStale = () => Boolean(fetchError) || (view !== null && getAgeSeconds() > MAX_AGE_SECONDS);
 
@@ -64,9 +65,9 @@ function renderTotals() {
     createTile("Tasks assigned", formatCount(sumValues(view.workers, (worker) => worker.status.attempt_count))),
     createTile("Stored", formatSize(storedBytes)),
     createTile("Disks full", formatShare(storedBytes / (limitBytes || Infinity))),
-    createProblemTile("Workers lost", view.metrics.lost_workers_total),
-    createProblemTile("Reruns", view.metrics.reruns_total),
-    createProblemTile("Failed attempts", view.metrics.failed_attempts_total),
+    createProblemTile("Workers lost", findMetric("lost_workers_total")),
+    createProblemTile("Reruns", findMetric("reruns_total")),
+    createProblemTile("Failed attempts", findMetric("failed_attempts_total")),
     createProblemTile("Orphans found", sumValues(view.workers, (worker) => worker.status.orphan_count)),
   ]);
 }
